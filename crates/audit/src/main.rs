@@ -14,6 +14,7 @@ mod host;
 mod judge;
 mod load;
 mod lock_load;
+mod quotas;
 mod races;
 mod record;
 mod run;

@@ -13,6 +13,7 @@ use crate::cluster::{Cluster, Delay, FIRST_GIGABYTES, MemoryLimit, Process, proc
 use crate::faults::{self, Kind, Stage};
 use crate::load::{CHANGED_OBJECTS, Crew, Probe, Workload};
 use crate::lock_load::LockClients;
+use crate::quotas::{CappedTree, check_count};
 use crate::record::{Event, Header, Record, Recorder};
 use crate::scenario::Scenario;
 use crate::time::{MILLISECOND, SECOND, Span, now, pause};
@@ -101,7 +102,11 @@ impl Plan {
             }
             events.note("stop the load");
             crew.stop()?;
-            loaded.and_then(|()| read_everything_back(stage, folder))
+            loaded?;
+            if self.scenario.has_quotas {
+                events.note(format!("the quotas count all {} bytes", check_count(&cluster, "")?));
+            }
+            read_everything_back(stage, folder)
         });
         if let Err(error) = result {
             events.trouble(format!("the run could not go on: {error:#}"));
@@ -161,12 +166,15 @@ impl Plan {
         let lock_clients = locks.map(start_clients).transpose()?;
         let span = Span::new(now(), now() + seconds * SECOND);
         pause(2 * SECOND)?;
+        let mut capped =
+            self.scenario.has_quotas.then(|| CappedTree::new(stage.cluster)).transpose()?;
 
         for (played, round) in faults::rounds(faults, *overlap, self.seed).enumerate() {
             if if *seconds == 0 { played == faults.len() } else { now() >= span.to } {
                 break;
             }
             ensure!(stage.play(&round)?, "a minute after the fault ended, not every node works");
+            capped.iter_mut().try_for_each(CappedTree::check_and_refill)?;
         }
         pause(span.to.saturating_sub(now()))?;
 

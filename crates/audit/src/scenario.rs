@@ -30,6 +30,7 @@ pub struct Scenario {
     /// The store's answers are delayed throughout, so that nodes read from each other instead.
     pub has_far_store: bool,
     pub is_on_ceph: bool,
+    pub has_quotas: bool,
 }
 
 const KILLS: [Kind; 9] = [
@@ -124,6 +125,7 @@ pub fn all() -> Vec<Scenario> {
         overlap: false,
         has_far_store: false,
         is_on_ceph: false,
+        has_quotas: false,
     };
     let locks =
         |per_second, least_per_second, held| Some(LockLoad { per_second, least_per_second, held });
@@ -215,6 +217,14 @@ pub fn all() -> Vec<Scenario> {
             "The store's own disk fills before the volume does, and a node dies then",
             &[FillStore, KillOnFullStore],
         ),
+        Scenario {
+            has_quotas: true,
+            ..farm(
+                "quotas",
+                "All is counted, and one tree is kept at its limit, while nodes die, freeze and are cut off",
+                &[KillDaemon, FreezeDaemon, CutNodeFromNodes, KillReplayer, KillEverything],
+            )
+        },
         farm(
             "hostile",
             "A user with no rights floods a node, stalls in its calls, and makes odd ones",

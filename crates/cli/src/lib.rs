@@ -18,6 +18,7 @@ mod metrics;
 mod orders;
 mod ownership;
 mod progress;
+mod quota;
 mod repair;
 mod revoke;
 mod roles;
@@ -73,6 +74,9 @@ enum Command {
     Format(volume::FormatArguments),
     /// Make the volume larger, while it is in use
     Grow(grow::Arguments),
+    /// Limit what a directory tree or a user may store, and show how much they have
+    #[command(subcommand)]
+    Quota(quota::Quota),
     /// Take, list, mount and delete snapshots of the volume
     #[command(subcommand)]
     Snapshot(snapshot::Snapshot),
@@ -157,6 +161,7 @@ fn run(command: &Command) -> Result<()> {
         Command::Revoke(arguments) => revoke::run(arguments),
         Command::Format(arguments) => volume::format(arguments),
         Command::Grow(arguments) => grow::run(arguments),
+        Command::Quota(command) => quota::run(command),
         Command::Snapshot(command) => snapshot::run(command),
         Command::Upgrade(arguments) => upgrade::run(arguments),
         Command::RaiseLevel(config) => orders::raise_level(config),

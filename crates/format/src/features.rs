@@ -9,7 +9,8 @@ use crate::{Geometry, ToolKey, VolumeError, read_geometry, superblock};
 pub(crate) const UNFINISHED_UPGRADE: u64 = 1;
 
 /// Every incompatible bit that this program knows.
-const KNOWN_INCOMPATIBLE: u64 = UNFINISHED_UPGRADE | Features::OF_A_NEW_VOLUME.incompatible;
+const KNOWN_INCOMPATIBLE: u64 =
+    UNFINISHED_UPGRADE | Features::QUOTAS | Features::OF_A_NEW_VOLUME.incompatible;
 
 /// Set a feature's bit, durably, before anything that needs it is written.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -30,6 +31,9 @@ impl Features {
     /// An incompatible bit: files may have [`crate::sums`], and inodes binding witnesses and times of
     /// birth, none of which an earlier program would keep up.
     pub const CHECKSUMS: u64 = 8;
+    /// An incompatible bit, set with a volume's first quota: slots may hold [`crate::counts`], which
+    /// an earlier program would not keep up.
+    pub const QUOTAS: u64 = 16;
     pub const OF_A_NEW_VOLUME: Self =
         Self { compatible: 0, incompatible: Self::INTENTS | Self::ACCESS_LISTS | Self::CHECKSUMS };
 
@@ -43,6 +47,22 @@ impl Features {
 
     pub fn has_intents(self) -> bool {
         self.incompatible & Self::INTENTS != 0
+    }
+
+    pub fn has_quotas(self) -> bool {
+        self.incompatible & Self::QUOTAS != 0
+    }
+
+    /// For a volume that may be mounted. Nobody else may be writing its superblock.
+    pub async fn allow_quotas(disk: &dyn Disk) -> Result<(), VolumeError> {
+        let mut geometry = read_geometry(disk).await?;
+        if !geometry.features.has_quotas() {
+            geometry.features.incompatible |= Self::QUOTAS;
+            superblock::write(disk, geometry.to_superblock()).await?;
+        } else {
+            disk.flush().await?;
+        }
+        Ok(())
     }
 
     /// With every bit that a new volume has.

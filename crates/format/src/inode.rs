@@ -9,6 +9,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::access_lists::Lists;
 use crate::block::{Check, require, view, view_mut};
+use crate::counts::Account;
 use crate::{Geometry, Header, tree};
 
 pub(crate) const SECTOR_NUMBER_BITS: u32 = 41;
@@ -91,7 +92,7 @@ pub struct Inode {
     /// **Kept by [`crate::Tree`].**
     pub blocks: U64,
     /// Names in a directory, without `.` and `..`. **Kept by [`crate::directory`].**
-    /// Any other inode keeps this field, and a directory its `size`, for a quota tag and more flags.
+    /// Any other inode keeps this field, and a directory its `size`, for [`Self::quota_tree`].
     pub entries: U64,
     /// For a directory, two more than its subdirectories, or none once it is removed.
     /// Names among the [`crate::unsure_links`] are not counted.
@@ -129,6 +130,9 @@ impl Inode {
     pub const HAS_EVERY_NAME: u32 = 64;
     /// A flag: the file was made without a name and has never had one, so it may still be given one.
     pub const NEVER_NAMED: u32 = 128;
+    /// In a regular file's `device`: see [`Self::note_room_kept`] and [`Self::lent_blocks`].
+    const KEEPS_ROOM: u32 = 1 << 30;
+    const LENT_BLOCKS: u32 = Self::KEEPS_ROOM - 1;
     /// The bits of `flags` from here up are the inode's [`Lists`].
     const LISTS_SHIFT: u32 = u32::BITS - Lists::BITS;
 
@@ -215,6 +219,86 @@ impl Inode {
         match self.file_type() {
             Some(FileType::Directory) => self.slot_blocks.set(time.as_nanoseconds()),
             _ => self.parent.set(time.as_nanoseconds() as u64),
+        }
+    }
+
+    /// The size of anything but a directory, which has its quota's tree in that field.
+    pub fn bytes(&self) -> u64 {
+        if self.file_type() == Some(FileType::Directory) { 0 } else { self.size.get() }
+    }
+
+    /// The entries of a directory. Any other inode has its quota's tree in that field.
+    pub fn names(&self) -> u64 {
+        if self.file_type() == Some(FileType::Directory) { self.entries.get() } else { 0 }
+    }
+
+    pub(crate) fn has_stray_entries(&self) -> bool {
+        self.entries != self.names() && self.quota_tree().is_none()
+    }
+
+    /// Only a device has one. A regular file or a directory has more flags in that field.
+    pub fn device_number(&self) -> u32 {
+        if self.has_more_flags() { 0 } else { self.device.get() }
+    }
+
+    pub fn set_device_number(&mut self, number: u32) {
+        if !self.has_more_flags() {
+            self.device.set(number);
+        }
+    }
+
+    fn has_more_flags(&self) -> bool {
+        matches!(self.file_type(), Some(FileType::Regular | FileType::Directory))
+    }
+
+    /// The blocks that are lent to a mapping's holes, and so not charged to its quota yet. It may be
+    /// less than the truth, and is kept only while the file is in a quota's tree.
+    pub fn lent_blocks(&self) -> u64 {
+        if self.has_more_flags() { (self.device.get() & Self::LENT_BLOCKS).into() } else { 0 }
+    }
+
+    pub fn charged_blocks(&self) -> u64 {
+        self.blocks.get().saturating_sub(self.lent_blocks())
+    }
+
+    /// Returns false if the loan must be charged like any other blocks.
+    pub fn add_lent_blocks(&mut self, count: u64) -> bool {
+        let is_free = self.quota_tree().is_some()
+            && self.device.get() & Self::KEEPS_ROOM == 0
+            && self.lent_blocks() + count <= Self::LENT_BLOCKS.into();
+        if is_free {
+            self.device += count as u32;
+        }
+        is_free
+    }
+
+    pub fn remove_lent_blocks(&mut self, count: u64) {
+        self.device -= count.min(self.lent_blocks()) as u32;
+    }
+
+    /// For a regular file with blocks that `fallocate` has set aside. Nothing tells those from lent
+    /// ones, and writing to them must not be refused, so all of its blocks are charged from now on.
+    pub fn note_room_kept(&mut self) {
+        if self.quota_tree().is_some() {
+            self.device.set(self.device.get() & !Self::LENT_BLOCKS | Self::KEEPS_ROOM);
+        }
+    }
+
+    /// The innermost tree with a quota that a live inode is counted in.
+    pub fn quota_tree(&self) -> Option<Account> {
+        let top = match self.file_type()? {
+            FileType::Directory => self.size.get(),
+            _ => self.entries.get(),
+        };
+        Some(Account(top)).filter(|&tree| tree >= Account::LEAST_TREE)
+    }
+
+    pub fn set_quota_tree(&mut self, tree: Option<Account>) {
+        let top = tree.map_or(0, |tree| tree.0);
+        self.remove_lent_blocks(u64::MAX);
+        match self.file_type() {
+            Some(FileType::Directory) => self.size.set(top),
+            _ => self.entries.set(top),
         }
     }
 

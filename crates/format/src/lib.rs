@@ -20,6 +20,7 @@ mod inode;
 mod items;
 pub mod journal;
 mod mkfs;
+pub mod quotas;
 mod repair;
 mod sides;
 mod superblock;
@@ -41,8 +42,8 @@ pub use grow::{Growth, OldGroups, grow};
 pub use inode::{FileType, Inode, Time};
 pub use items::inode_lists::{InodeList, ORPHANS, PENDING_INODES};
 pub use items::{
-    ItemKind, NAME_BYTES_MAX, access_lists, claimants, directory, extended_attributes, extents,
-    inline, intents, losses, offcuts, pending_frees, receipts, sums, unsure_links,
+    ItemKind, NAME_BYTES_MAX, access_lists, claimants, counts, directory, extended_attributes,
+    extents, inline, intents, losses, offcuts, pending_frees, receipts, sums, unsure_links,
 };
 pub use journal::{Replayed, replay};
 pub use mkfs::{MkfsError, MkfsOptions, check_blank, mkfs};

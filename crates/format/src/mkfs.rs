@@ -92,7 +92,7 @@ pub async fn mkfs(disk: &dyn Disk, options: MkfsOptions) -> Result<Geometry, Mkf
     // No data need ever follow it in its object, which a full pool of Ceph would not let grow.
     let witness = geometry.witness_for(root.0, &root.1);
     let others =
-        [slot_table(&geometry, 0, 1), first_group(&geometry), root].into_iter().chain(witness);
+        [slot_table(&geometry, &[], 0, 1), first_group(&geometry), root].into_iter().chain(witness);
     let map = map_sectors(&geometry, 0..geometry.map_sectors());
     write_durably(disk, map.chain(others)).await?;
     superblock::write(disk, geometry.to_superblock()).await?;
@@ -123,13 +123,23 @@ pub(crate) fn sealed_sectors(
     bytes.into()
 }
 
-/// Slots that list nothing. The first counts all the `blocks` and `inodes` in use.
-pub(crate) fn slot_table(geometry: &Geometry, blocks: u64, inodes: u64) -> (u64, Bytes) {
+pub(crate) fn empty_slot(geometry: &Geometry, slot: u32) -> Vec<u8> {
+    let (mut sector, id) = (vec![0; geometry.sector_bytes()], geometry.slot_inode(slot));
+    Inode::initialize(&mut sector, geometry, id, FileType::Regular.mode_bits()).links.set(1);
+    sector
+}
+
+/// The slots that are `given`, and then empty ones. The first counts all the `blocks` and `inodes` in use.
+pub(crate) fn slot_table(
+    geometry: &Geometry,
+    given: &[Vec<u8>],
+    blocks: u64,
+    inodes: u64,
+) -> (u64, Bytes) {
     let bytes = sealed_sectors(geometry, geometry.slots(), |slot, sector| {
-        let id = geometry.slot_inode(slot);
-        let inode = Inode::initialize(sector, geometry, id, FileType::Regular.mode_bits());
-        inode.links.set(1);
+        sector.copy_from_slice(given.get(slot as usize).unwrap_or(&empty_slot(geometry, slot)));
         if slot == 0 {
+            let inode = Inode::view_mut(sector);
             inode.slot_blocks.set(blocks as i64);
             inode.slot_inodes.set(inodes as i64);
         }

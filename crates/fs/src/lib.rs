@@ -5,7 +5,7 @@
 //!
 //! Each has one type or a few, which stand on the one below and can reach nothing above.
 //!
-//! - `calls` has the calls on `Names`, `Data` and attributes, the syncs, and the `Reaper`. Each takes
+//! - `calls` has the calls on `Names`, `Data` and attributes, the syncs, `Quotas` and the `Reaper`. Each takes
 //!   its locks, and then either runs a transaction or hands a piece of *work* to `hot`.
 //! - `hot` (`Hosts`, `Sizes`) carries work out here or at a hot inode's host, and gives locks up.
 //! - `peers` (`Peers`) has what nodes tell and ask each other, apart from work for a host.
@@ -25,6 +25,7 @@ mod hot;
 pub mod interface;
 mod node;
 mod peers;
+pub mod quotas;
 pub mod scrub;
 mod serving;
 mod setback;

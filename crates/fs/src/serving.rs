@@ -10,6 +10,7 @@ use serde::Serialize;
 use crate::calls::reaper::Reaper;
 use crate::hot::{Answer, Reply, Work};
 use crate::interface::Error;
+use crate::peers::allowances::{hear_of_table, report_counts, serve_draw};
 use crate::peers::messages::Message;
 use crate::setback::Setback;
 
@@ -93,8 +94,8 @@ pub(crate) fn start_serving(reaper: &Rc<Reaper>) {
                 (Some(reaper), Ok(Message::ReadChunk(inode, bytes))) => {
                     return encode(&Box::pin(reaper.peers.read_as_home(inode, bytes)).await);
                 }
-                (Some(node), Ok(Message::Adopt(inode))) => {
-                    return encode(&Box::pin(node.hosts.adopt(inode)).await);
+                (Some(reaper), Ok(Message::Adopt(inode))) => {
+                    return encode(&Box::pin(reaper.hosts.adopt(inode)).await);
                 }
                 (Some(reaper), Ok(Message::Deputise(split, taken))) => {
                     return encode(&reaper.hosts.claims.deputy.begin(
@@ -105,6 +106,19 @@ pub(crate) fn start_serving(reaper: &Rc<Reaper>) {
                 }
                 (Some(reaper), Ok(Message::Reserve(split, name))) => {
                     return encode(&reaper.hosts.claims.deputy.reserve(split, name));
+                }
+                (Some(reaper), Ok(Message::Quotas(table))) => {
+                    return encode(&hear_of_table(&reaper.peers, table));
+                }
+                (Some(reaper), Ok(Message::Draw(draw))) => {
+                    return encode(&Box::pin(serve_draw(&reaper.peers, caller, draw)).await.ok());
+                }
+                (Some(reaper), Ok(Message::Recount(recount))) => {
+                    return encode(&Box::pin(report_counts(&reaper.peers, recount)).await.ok());
+                }
+                (Some(reaper), Ok(Message::Unwalked(top, inode))) => {
+                    reaper.peers.unwalked.add(top, inode);
+                    return Bytes::new();
                 }
                 (None, _) => Err(Setback::NotHost),
                 (_, Err(_)) => Err(Error::Invalid.into()),

@@ -42,6 +42,8 @@ pub enum Subject {
     Decay,
     /// As `files`, with snapshots taken all through the faults.
     Snapshots,
+    /// As `files`, with everything counted for quotas.
+    Quotas,
     /// Races on one file's size and pages, through real mounts.
     Sizes,
     /// The same, on Linux 6.1 and 6.12.
@@ -80,6 +82,7 @@ impl Subject {
             Self::Repair => "repair",
             Self::Decay => "decay",
             Self::Snapshots => "snapshots",
+            Self::Quotas => "quotas",
             Self::Sizes => "sizes",
             Self::Growth => "growth",
             Self::Names => "names",
@@ -121,6 +124,7 @@ impl Subject {
             Self::Repair => world::run(seed, replay, detail, files::repair::simulate()),
             Self::Decay => world::run(seed, replay, detail, files::decay::simulate()),
             Self::Snapshots => world::run(seed, replay, detail, files::snapshots::simulate()),
+            Self::Quotas => world::run(seed, replay, detail, files::quotas::simulate()),
             Self::Growth => world::run(seed, replay, detail, races::simulate(Theme::Growth)),
             Self::Sizes => world::run(seed, replay, detail, races::simulate(Theme::Sizes)),
             Self::Names => world::run(seed, replay, detail, races::simulate(Theme::Names)),

@@ -34,6 +34,14 @@ fn files_match_the_model_under_faults_through_real_mounts() {
 }
 
 #[test]
+fn quotas_count_what_is_there_after_any_faults() {
+    let tally = common::run_seeds(Subject::Quotas, 0..20);
+    for what in ["calls refused for lack of space", "crowd scenes", "journals replayed"] {
+        assert!(tally.get(what) > 0, "the seeds had no {what}");
+    }
+}
+
+#[test]
 fn old_kernels_give_the_same_answers() {
     for (subject, seeds) in
         [(Subject::OldSizes, 0..60), (Subject::OldWrites, 0..30), (Subject::OldMounts, 0..4)]

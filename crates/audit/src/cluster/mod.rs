@@ -83,6 +83,7 @@ impl Cluster {
         command.args(words).stdin(Stdio::null()).process_group(0);
         match words[0] {
             "up" | "down" => command.arg(&self.folder),
+            "quota" => &mut command,
             _ => command.arg("--config").arg(self.folder.join("cluster.toml")),
         };
         command

@@ -13,7 +13,7 @@ mod stalls;
 pub mod status;
 #[cfg(test)]
 mod tests;
-mod text;
+pub mod text;
 pub mod top;
 
 use std::io::ErrorKind;

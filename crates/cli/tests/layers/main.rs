@@ -41,7 +41,7 @@ const FS: &Layers = &[
     &["coherence"],
     &["node"],
     &["volume"],
-    &["interface", "access", "scrub", "setback", "settings", "signal"],
+    &["interface", "access", "quotas", "scrub", "setback", "settings", "signal"],
 ];
 
 #[test]

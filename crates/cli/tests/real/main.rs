@@ -21,6 +21,7 @@ mod names;
 mod orders;
 mod permissions;
 mod publishers;
+mod quotas;
 mod rejoining;
 mod releases;
 mod revoking;

@@ -88,6 +88,7 @@ impl Tally<'_, '_> {
             ItemKind::Orphan
             | ItemKind::PendingFree
             | ItemKind::PendingInode
+            | ItemKind::Count
             | ItemKind::Offcut => is_slot,
             ItemKind::UnsureLink | ItemKind::Receipt | ItemKind::ExtendedAttribute => !is_slot,
             ItemKind::Entry => file_type == FileType::Directory,
@@ -120,6 +121,7 @@ impl Tally<'_, '_> {
             ItemKind::Entry
             | ItemKind::Claimant
             | ItemKind::Intent
+            | ItemKind::Count
             | ItemKind::Orphan
             | ItemKind::PendingFree
             | ItemKind::PendingInode
@@ -184,8 +186,7 @@ impl Tally<'_, '_> {
         ListKind::BOTH.into_iter().for_each(|kind| self.check_list(kind));
         let (counted, owned) = (self.inode.blocks.get(), self.data_blocks.saturating_add(nodes));
         self.require(counted == owned, format_args!("counts {counted} blocks but has {owned}"));
-        let is_directory = self.inode.file_type() == Some(FileType::Directory);
-        self.require(is_directory || self.inode.entries == 0, "counts entries, but can have none");
+        self.require(!self.inode.has_stray_entries(), "counts entries, but can have none");
         let (size, inline) = (self.inode.size.get(), self.inline_bytes);
         let is_link = self.inode.file_type() == Some(FileType::SymbolicLink);
         self.require(

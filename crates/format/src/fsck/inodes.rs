@@ -7,6 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use glockworks_disk::DiskError;
 
 use super::{Checker, Intended, Met, ProblemClass};
+use crate::counts::{self, Charge, Totals};
 use crate::inode::sector_number;
 use crate::offcuts::{self, Offcut};
 use crate::unsure_links::UnsureLink;
@@ -65,6 +66,7 @@ pub(super) struct Listed {
     pub(super) orphans: BTreeSet<u64>,
     pub(super) pending_inodes: BTreeSet<u64>,
     pub(super) intents: Intended,
+    pub(super) counts: Totals,
 }
 
 struct Examined {
@@ -94,6 +96,7 @@ impl Checker<'_> {
             let visit = |kind, number, value: &[u8]| match kind {
                 ItemKind::Offcut => cut_off.push(offcuts::decode(value)),
                 ItemKind::Intent => listed.intents.add(slot, intents::decode(number, value)),
+                ItemKind::Count => listed.counts.add([counts::decode(number, value)]),
                 _ => self.list(&mut listed, id, kind, number, value),
             };
             self.examine_contents(sector, visit).await?;
@@ -116,6 +119,20 @@ impl Checker<'_> {
             }
         }
         Ok(listed)
+    }
+
+    pub(super) fn check_counts(&self, counts: &Totals) {
+        let charges = self.charges.borrow();
+        for &account in BTreeSet::from_iter(counts.0.keys().chain(charges.0.keys())) {
+            let (counted, had) = (counts.of(account), charges.of(account));
+            if counted != had {
+                let description = format_args!(
+                    "the slots count {} blocks and {} files for {account}, which has {} and {}",
+                    counted.blocks, counted.files, had.blocks, had.files
+                );
+                self.problem(ProblemClass::Usage, description);
+            }
+        }
     }
 
     fn claim_pending(&self, slot_inode: u64, run: Run) {
@@ -209,6 +226,7 @@ impl Checker<'_> {
             return Ok(Examined { summary, parent: 0, unsure_links: Vec::new() });
         }
         let inode = Inode::view(&sector);
+        self.charges.borrow_mut().add(Charge::of(inode).parts());
         let state = match inode.file_type() {
             None => State::Freed,
             Some(_) if inode.has_flag(Inode::DYING) => State::Dying,

@@ -20,6 +20,7 @@ use std::fmt::Display;
 use bytes::Bytes;
 use glockworks_disk::{Disk, DiskError};
 
+use crate::counts::Totals;
 use crate::{Damage, Geometry, Place, VolumeError, read_geometry, superblock};
 pub(crate) use intended::Intended;
 pub(crate) use names::is_legal_name;
@@ -88,6 +89,7 @@ pub(crate) async fn check(
         geometry: volume.geometry,
         meter,
         unclaimed: RefCell::default(),
+        charges: RefCell::default(),
         report: RefCell::new(report),
     };
     let groups = checker.read_groups().await?;
@@ -96,6 +98,7 @@ pub(crate) async fn check(
     checker.read_directories(&mut census, &slots.intents).await?;
     checker.check_links(&census, &slots);
     checker.check_hierarchy(&census);
+    checker.check_counts(&slots.counts);
     checker.report_leaked_blocks();
     Ok(checker.report.into_inner())
 }
@@ -106,6 +109,8 @@ struct Checker<'a> {
     geometry: &'a Geometry,
     meter: &'a Meter<'a>,
     unclaimed: RefCell<Unclaimed>,
+    /// Those of the inodes that have been examined.
+    charges: RefCell<Totals>,
     report: RefCell<Report>,
 }
 

@@ -27,7 +27,7 @@ pub enum ProblemClass {
     LinkCount,
     /// A directory has the wrong parent, or is cut off from the root.
     Hierarchy,
-    /// The slots' counters do not add up to what the bitmaps show.
+    /// The slots' counters do not add up to what the bitmaps show, or to what a user or a tree has.
     Usage,
 }
 

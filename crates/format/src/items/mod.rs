@@ -4,6 +4,7 @@
 
 pub mod access_lists;
 pub mod claimants;
+pub mod counts;
 pub mod directory;
 pub mod extended_attributes;
 pub mod extents;
@@ -41,10 +42,11 @@ pub enum ItemKind {
     Intent,
     Claimant,
     Sums,
+    Count,
 }
 
 impl ItemKind {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::UnsureLink,
         Self::Receipt,
         Self::ExtendedAttribute,
@@ -58,6 +60,7 @@ impl ItemKind {
         Self::Intent,
         Self::Claimant,
         Self::Sums,
+        Self::Count,
     ];
 
     pub fn key(self, number: u64) -> Key {
@@ -106,6 +109,7 @@ pub(crate) fn check(key: Key, value: &[u8], geometry: &Geometry) -> Check {
         ItemKind::Intent => intents::check(value, geometry),
         ItemKind::Claimant => claimants::check(key.number, value, geometry),
         ItemKind::Sums => sums::check(key.number, value),
+        ItemKind::Count => counts::check(value),
         ItemKind::Offcut => offcuts::check(key.number, value, geometry),
         ItemKind::PendingFree => pending_frees::check(key.number, value, geometry),
     }

@@ -10,6 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use glockworks_disk::DiskError;
 
 use super::{Contents, Mender, RepairError};
+use crate::counts::Charge;
 use crate::fsck::{READS_IN_FLIGHT, Reader};
 use crate::inode::{self, GENERATION_MAX, sector_number};
 use crate::mkfs::new_directory;
@@ -178,12 +179,14 @@ impl Mender<'_> {
                 let inode = Inode::view(&sector);
                 if inode.id() == root || !usurps_root(inode.id()) {
                     self.census.put(inode);
+                    self.charges.add(Charge::of(inode).parts());
                     self.census.unread.push(inode.id());
                 }
             }
             Found::Other(contents) if usurps_root(contents.inode().id()) => {}
             Found::Other(contents) => {
                 self.census.put(contents.inode());
+                self.charges.add(contents.charge.parts());
                 self.claim_blocks(*contents);
             }
         }
@@ -231,7 +234,9 @@ impl Mender<'_> {
 
     pub(super) async fn free(&mut self, id: u64) -> Result<(), RepairError> {
         self.change(id).await?;
-        let Contents { nodes, extents, .. } = self.changed.remove(&id).expect("it was just read");
+        let Contents { nodes, extents, charge, .. } =
+            self.changed.remove(&id).expect("it was just read");
+        self.charges.add(charge.refunds());
         let runs = nodes.into_iter().chain(extents.iter().map(|extent| extent.run()));
         runs.for_each(|run| self.space.release(run));
         self.census.directories.remove(&id);

@@ -7,6 +7,7 @@ use glockworks_disk::DiskError;
 use super::RepairError;
 use crate::access_lists::{AccessList, ListKind};
 use crate::claimants::{self, Claimant};
+use crate::counts::Charge;
 use crate::directory::{self, Target};
 use crate::extended_attributes::{self, CHUNK_MASK};
 use crate::extents::{self, Extent};
@@ -17,6 +18,8 @@ use crate::{Action, FileType, Geometry, Inode, ItemKind, Key, Run, VALUE_BYTES_M
 #[derive(Default)]
 pub(crate) struct Contents {
     pub(crate) sector: Vec<u8>,
+    /// Of the inode as it is on the disk.
+    pub(super) charge: Charge,
     /// The blocks of its tree as it is on the disk.
     pub(super) nodes: Vec<Run>,
     /// Those that it points to, but that are damaged.
@@ -117,7 +120,8 @@ pub(crate) struct Sifter<'a> {
 
 impl<'a> Sifter<'a> {
     pub(crate) fn new(geometry: &'a Geometry, sector: &[u8]) -> Self {
-        let contents = Contents { sector: sector.to_vec(), ..Contents::default() };
+        let charge = Charge::of(Inode::view(sector));
+        let contents = Contents { sector: sector.to_vec(), charge, ..Contents::default() };
         Self { geometry, contents, attribute: None }
     }
 
@@ -253,10 +257,15 @@ impl<'a> Sifter<'a> {
         }
         let data: u64 = contents.extents.iter().map(|extent| u64::from(extent.length)).sum();
         let (blocks, entries) = (data + contents.nodes.len() as u64, contents.entries.len() as u64);
-        if inode.blocks != blocks || inode.entries != entries {
+        if inode.blocks != blocks || inode.names() != entries || inode.has_stray_entries() {
             contents.faults.insert(("count its blocks and entries again".to_owned(), false));
             let inode = contents.inode_mut();
-            (inode.blocks, inode.entries) = (blocks.into(), entries.into());
+            inode.blocks.set(blocks);
+            inode.entries.set(if inode.file_type() == Some(FileType::Directory) {
+                entries
+            } else {
+                inode.quota_tree().map_or(0, |tree| tree.0)
+            });
         }
         contents.needs_new_tree |= inode.has_flag(Inode::UNSURE | Inode::CLAIMED);
         contents

@@ -215,6 +215,8 @@ impl Mender<'_> {
             return Ok(Refuge { directory: root, path: String::new(), prefix: "lost+found-" });
         };
         self.make_directory(id, 0o700);
+        let tree = self.change(root).await?.inode().quota_tree();
+        self.change(id).await?.inode_mut().set_quota_tree(tree);
         let name = self.add_name(root, LOST_AND_FOUND, id).await?;
         self.mend(format_args!("make the directory /{name}"));
         Ok(refuge(id, &name))

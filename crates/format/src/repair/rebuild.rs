@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use super::{Contents, Mender, NewTree, RepairError, Space, Turn};
+use crate::counts::{self, Charge};
 use crate::extents::{self, Extent};
 use crate::items::Collision;
+use crate::mkfs::empty_slot;
 use crate::{
-    BLOCK_BYTES, Blocks, BlocksMut, Damage, Geometry, Inode, ItemKind, Place, Run, directory,
+    BLOCK_BYTES, Blocks, BlocksMut, Damage, Geometry, Inode, ItemKind, Place, Run, Tree, directory,
     extended_attributes, inline, seal,
 };
 
@@ -36,6 +38,18 @@ impl Room for Space {
 struct Draft<'a, R> {
     room: &'a mut R,
     blocks: BTreeMap<u64, Vec<u8>>,
+}
+
+impl<R> Draft<'_, R> {
+    /// Adds the sealed nodes to `writes`, and returns the inode's sector, unsealed.
+    fn finish(mut self, tree: Tree, writes: &mut Vec<(u64, Bytes)>) -> Vec<u8> {
+        let sector = self.blocks.remove(&tree.root().address).expect("the root is never freed");
+        for (address, mut node) in self.blocks {
+            seal(&mut node);
+            writes.push((address, node.into()));
+        }
+        sector
+    }
 }
 
 impl<R: Room> Blocks for Draft<'_, R> {
@@ -71,7 +85,8 @@ impl From<Collision> for RepairError {
 }
 
 impl Mender<'_> {
-    pub(super) fn rebuild_changed(&mut self) -> Result<(), RepairError> {
+    /// Returns the unsealed sectors of the first few slots, which hold the counts.
+    pub(super) fn rebuild_changed(&mut self) -> Result<Vec<Vec<u8>>, RepairError> {
         let turn_of = |id| match self.writes.rescued.contains(&self.geometry.inode_address(id)) {
             true => Turn::Rescued,
             false if id == self.geometry.root_inode() => Turn::Root,
@@ -83,18 +98,39 @@ impl Mender<'_> {
             self.copy_shared(&mut contents);
             self.actions.extend(contents.take_actions());
             let mut nodes = Vec::new();
+            self.charges.add(contents.charge.refunds());
             let mut sector = if contents.needs_new_tree {
                 contents.nodes.iter().for_each(|&run| self.space.release(run));
                 contents.build_tree(self.geometry, &mut self.space, &mut nodes)?
             } else {
                 contents.sector
             };
+            self.charges.add(Charge::of(Inode::view(&sector)).parts());
             seal(&mut sector);
             let inode = (self.geometry.inode_address(id), sector.into());
             self.writes.trees.push(NewTree { turn, nodes, inode });
         }
+        let slots = self.rebuild_counts()?;
         self.writes.overwrites_trees = self.space.has_reused;
-        Ok(())
+        Ok(slots)
+    }
+
+    /// They are spread over the slots, so that over a thousand need no block.
+    fn rebuild_counts(&mut self) -> Result<Vec<Vec<u8>>, RepairError> {
+        let (all, mut sectors) = (Vec::from_iter(std::mem::take(&mut self.charges).0), Vec::new());
+        if all.is_empty() {
+            return Ok(sectors);
+        }
+        self.mend(format_args!("count what {} users and trees have, for their quotas", all.len()));
+        let in_each = all.len().div_ceil(self.geometry.slots() as usize);
+        for (slot, share) in (0..).zip(all.chunks(in_each)) {
+            let tree = self.geometry.tree(self.geometry.slot_inode(slot));
+            let blocks = BTreeMap::from([(tree.root().address, empty_slot(self.geometry, slot))]);
+            let mut draft = Draft { room: &mut self.space, blocks };
+            share.iter().try_for_each(|&count| counts::add(&mut draft, tree, count))?;
+            sectors.push(draft.finish(tree, &mut self.writes.count_nodes));
+        }
+        Ok(sectors)
     }
 
     fn copy_shared(&mut self, contents: &mut Contents) {
@@ -126,7 +162,8 @@ impl Contents {
     ) -> Result<Vec<u8>, R::Error> {
         let tree = geometry.tree(self.inode().id());
         let inode = self.inode_mut();
-        (inode.blocks, inode.entries) = (0.into(), 0.into());
+        inode.blocks.set(0);
+        inode.entries -= inode.names();
         inode.set_flag(Inode::UNSURE | Inode::CLAIMED, false);
         self.sector[size_of::<Inode>()..].fill(0);
 
@@ -152,12 +189,6 @@ impl Contents {
         for (&first, sums) in &self.sums {
             tree.put(&mut draft, ItemKind::Sums.key(first), sums)?;
         }
-
-        let sector = draft.blocks.remove(&tree.root().address).expect("the root is never freed");
-        for (address, mut node) in draft.blocks {
-            seal(&mut node);
-            writes.push((address, node.into()));
-        }
-        Ok(sector)
+        Ok(draft.finish(tree, writes))
     }
 }

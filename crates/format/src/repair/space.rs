@@ -163,7 +163,7 @@ impl Mender<'_> {
         Ok(())
     }
 
-    pub(super) async fn rebuild_space(&mut self) -> Result<(), RepairError> {
+    pub(super) async fn rebuild_space(&mut self, slots: Vec<Vec<u8>>) -> Result<(), RepairError> {
         for run in std::mem::take(&mut self.space.released) {
             // It was claimed, unless its inode has changed since the census.
             self.space.header_for(run).free(run).map_err(|_| RepairError::InUse)?;
@@ -188,7 +188,7 @@ impl Mender<'_> {
             }
         }
         self.mend(format_args!("count {blocks} blocks and {inodes} inodes as in use"));
-        self.writes.slots = Some(slot_table(self.geometry, blocks, inodes));
+        self.writes.slots = Some(slot_table(self.geometry, &slots, blocks, inodes));
         Ok(())
     }
 

@@ -167,7 +167,7 @@ impl Packer<'_> {
         let inodes = self.inodes.values().map(|places| places.len() as u64).sum();
         (headers.map(|group| self.header(group)))
             .chain((0..geometry.map_sectors()).map(|number| self.map_sector(number)))
-            .chain([slot_table(geometry, self.blocks, inodes)])
+            .chain([slot_table(geometry, &[], self.blocks, inodes)])
     }
 
     fn header(&self, group: u32) -> (u64, Bytes) {

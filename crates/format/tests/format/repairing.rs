@@ -160,6 +160,33 @@ fn no_edition_comes_again_after_an_old_copy_of_the_superblock_is_put_back() {
 }
 
 #[test]
+fn quotas_are_counted_again_from_what_the_repair_leaves() {
+    let join = |it: &mut Sample, inode| {
+        it.volume.inode(inode).set_quota_tree(Some(counts::Account(id(it.shots))));
+        counts::Charge::of(it.volume.inode(inode))
+    };
+    let count = |it: &mut Sample, inode| {
+        for part in join(it, inode).parts() {
+            counts::add(&mut it.volume, it.slot, part).unwrap();
+        }
+    };
+    let (mut sound, _) = sample();
+    let frame = sound.frame;
+    count(&mut sound, frame);
+    sound.volume.store();
+    assert!(plan(&*sound.volume.disk).actions.is_empty());
+
+    is_undone(|it| _ = join(it, it.frame));
+    is_undone(|it| [it.scene; 2].into_iter().for_each(|twice| count(it, twice)));
+    let outcome = repaired(|it| {
+        let orphan = it.orphan(FileType::Regular);
+        [it.frame, it.scene, it.shots, orphan].into_iter().for_each(|inode| count(it, inode));
+        vec![it.nodes_of(it.frame)[1], it.shots.root()]
+    });
+    assert!(outcome.loses);
+}
+
+#[test]
 fn counts_and_bitmaps_are_made_anew() {
     is_undone(|it| it.volume.inode(it.frame).links += 1);
     is_undone(|it| it.volume.inode(it.frame).links.set(0));

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use glockworks_cluster::{Incarnation, Mode};
+use glockworks_format::quotas::TABLE_NAME;
 use glockworks_format::{FileType, NAME_BYTES_MAX, extended_attributes, inline};
 use glockworks_runtime::timeout;
 
@@ -169,7 +170,7 @@ impl Calls {
             self.locks.upper.bytes_will_change(inode, size..u64::MAX);
         }
         let changed = self.hosts.transact_resizing(&held.state, |change| {
-            let old_size = change.inode(inode)?.size.get();
+            let old_size = change.inode(inode)?.bytes();
             apply(change, inode, &changes)?;
             Ok((old_size, attributes_of(&change.inode(inode)?)))
         });
@@ -252,7 +253,7 @@ impl Calls {
             let held = self.locks.lock(inode, Mode::Shared).await?;
             let (work, found) = (Work::ExtendedAttributeNames { position }, names.len());
             let (more, following) = answer!(Names, self.hosts.perform(&held, work).await?);
-            names.extend(more);
+            names.extend(more.into_iter().filter(|name| name != TABLE_NAME));
             // Ordinary users are not shown trusted names, so those must not crowd out the rest.
             let shown = names[found..].iter().filter(|name| !name.starts_with(b"trusted."));
             listed_bytes += shown.map(|name| name.len() + 1).sum::<usize>();
@@ -291,6 +292,7 @@ impl Calls {
                     }
                     (true, _, None) => _ = extended_attributes::remove(change, tree, name)?,
                     (_, _, Some(value)) => {
+                        change.answer_to_quotas(inode);
                         extended_attributes::set(change, tree, name, value)?
                             .or(Err(Error::NoSpace))?;
                     }

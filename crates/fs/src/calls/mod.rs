@@ -6,6 +6,7 @@ mod checks;
 pub(crate) mod data;
 mod durability;
 pub(crate) mod names;
+pub(crate) mod quotas;
 pub(crate) mod reaper;
 mod sweeps;
 

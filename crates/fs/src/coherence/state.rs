@@ -179,7 +179,7 @@ impl InodeState {
     /// For a directory that is being searched.
     pub(crate) fn note_hints(&self, stored: &Inode) {
         self.modified_seconds.set(stored.modified.seconds.get());
-        self.entries.set(stored.entries.get());
+        self.entries.set(stored.names());
     }
 
     pub(crate) fn start_recall(&self) {

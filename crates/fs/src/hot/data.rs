@@ -133,7 +133,7 @@ impl Site<'_> {
                     if !matches!(error, Error::Fenced | Error::Unavailable(_)) =>
                 {
                     // A page of a mapping may have failed on the strength of an older search.
-                    if error == Error::NoSpace && segment.may_grow {
+                    if matches!(error, Error::NoSpace | Error::OverQuota) && segment.may_grow {
                         search = Search::Never;
                     }
                     outcomes.push(Err(error.into()));

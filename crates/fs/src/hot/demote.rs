@@ -170,7 +170,7 @@ impl Demoting {
             None => {
                 let read = Box::pin(self.node.inspect(View::Current, |at| at.inode(inode))).await;
                 read.inspect(|it| self.hosts.note_turn(state, it.writers_turn()))
-                    .map_or(0, |it| it.size.get())
+                    .map_or(0, |it| it.bytes())
             }
         };
         self.locks.upper.pages_leave(inode, pages, state.own_turn.get(), least_size);

@@ -36,7 +36,7 @@ impl Hosts {
         Ok(match state.deferred().map(|deferred| deferred.last_seen.get()) {
             Some(Some(seen)) => seen.size,
             Some(None) => Box::pin(self.describe(state)).await?.size,
-            None => self.node.inspect(View::Current, |at| at.inode(state.id)).await?.size.get(),
+            None => self.node.inspect(View::Current, |at| at.inode(state.id)).await?.bytes(),
         })
     }
 }

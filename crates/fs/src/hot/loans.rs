@@ -191,7 +191,11 @@ impl Hosts {
 impl Site<'_> {
     /// With no master there is no new group, so the fault waits as any call does.
     pub(super) async fn lend(&self, pages: &Range<u64>) -> Attempt<Answer> {
-        self.find_blocks(pages).await.map(Answer::Lent)
+        match self.find_blocks(pages).await {
+            // The fault may only be reading. A store is refused when it is written back.
+            Err(Setback::Failed(Error::OverQuota)) => Ok(Answer::Lent(Vec::new())),
+            lent => lent.map(Answer::Lent),
+        }
     }
 
     async fn find_blocks(&self, pages: &Range<u64>) -> Attempt<Vec<Range<u64>>> {

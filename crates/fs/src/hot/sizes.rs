@@ -413,7 +413,7 @@ impl Hosts {
                 let before = change.inode(state.id)?;
                 let output = body(change)?;
                 let after = change.inode(state.id)?;
-                let (old, new) = (before.size.get(), after.size.get());
+                let (old, new) = (before.bytes(), after.bytes());
                 must_expose = after.file_type() == Some(FileType::Regular)
                     && after.contents_version() != before.contents_version()
                     && !has_no_entry

@@ -90,6 +90,8 @@ impl Message<Work> {
             Self::Count(orphans) => orphans.iter().all(|&it| is_inode(it, geometry)),
             Self::ReadChunk(inode, bytes) => is_inode(*inode, geometry) && is_within_a_chunk(bytes),
             Self::Deputise(..) | Self::Reserve(..) => true,
+            Self::Quotas(table) => table.fits(geometry),
+            Self::Draw(_) | Self::Recount(_) => true,
             Self::Grown(growth) => growth.is_well_formed(),
             Self::Moving { from, to } => {
                 [from.0, to.directory, to.parent].iter().all(|&it| is_inode(it, geometry))
@@ -103,6 +105,7 @@ impl Message<Work> {
             | Self::Durable { inode, .. }
             | Self::Shrunk(inode)
             | Self::Adopt(inode)
+            | Self::Unwalked(_, inode)
             | Self::SendStores(inode)
             | Self::ReportStores(inode)
             | Self::Removing(inode)

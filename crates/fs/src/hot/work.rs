@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use glockworks_cluster::rivalry::Use;
+use glockworks_format::counts::Account;
 use glockworks_format::sums::Sum;
 use serde::{Deserialize, Serialize};
 
@@ -229,13 +230,26 @@ pub(crate) enum Answer {
     SummedLayout(Layout, Vec<Sum>),
     Scrubbed(Scrubbed),
     /// These stand for `Description`, `Met` and `EarlyMet`, with a time of birth. From level 16 too.
-    BornDescription(NonZeroU64, Attributes),
-    BornMet(NonZeroU64, Attributes, Interest),
-    BornEarlyMet(NonZeroU64, Attributes, Tail),
+    BornDescription(Extras, Attributes),
+    BornMet(Extras, Attributes, Interest),
+    BornEarlyMet(Extras, Attributes, Tail),
     /// A reservation is to be asked of a deputy. From level 16.
     Referred(Referral),
     /// With the layout's sums while it travels, and how many of the first pages have blocks.
     Prepared((Layout, Vec<Sum>, u64)),
+}
+
+/// The attributes that an earlier release does not expect.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Extras {
+    born: Option<NonZeroU64>,
+    quota_tree: Option<Account>,
+}
+
+impl Extras {
+    fn of(&Attributes { born, quota_tree, .. }: &Attributes) -> Option<Self> {
+        Some(Self { born, quota_tree }).filter(|it| *it != Self::default())
+    }
 }
 
 impl Answer {
@@ -250,21 +264,22 @@ impl Answer {
                 let sums = std::mem::take(&mut layout.sums);
                 Self::Prepared((layout, sums, with_blocks))
             }
-            Self::Description(it @ Attributes { born: Some(born), .. }) => {
-                Self::BornDescription(born, it)
+            Self::Description(it) if let Some(extras) = Extras::of(&it) => {
+                Self::BornDescription(extras, it)
             }
-            Self::Met((it @ Attributes { born: Some(born), .. }, interest)) => {
-                Self::BornMet(born, it, interest)
+            Self::Met((it, interest)) if let Some(extras) = Extras::of(&it) => {
+                Self::BornMet(extras, it, interest)
             }
-            Self::EarlyMet(it @ Attributes { born: Some(born), .. }, tail) => {
-                Self::BornEarlyMet(born, it, tail)
+            Self::EarlyMet(it, tail) if let Some(extras) = Extras::of(&it) => {
+                Self::BornEarlyMet(extras, it, tail)
             }
             other => other,
         }
     }
 
     pub(super) fn unpacked(self) -> Self {
-        let with = |born, attributes| Attributes { born: Some(born), ..attributes };
+        let with =
+            |Extras { born, quota_tree }, attributes| Attributes { born, quota_tree, ..attributes };
         match self {
             Self::SummedLayout(mut layout, sums) => {
                 layout.sums = sums;
@@ -274,9 +289,9 @@ impl Answer {
                 layout.sums = sums;
                 Self::Prepared((layout, Vec::new(), with_blocks))
             }
-            Self::BornDescription(born, it) => Self::Description(with(born, it)),
-            Self::BornMet(born, it, interest) => Self::Met((with(born, it), interest)),
-            Self::BornEarlyMet(born, it, tail) => Self::EarlyMet(with(born, it), tail),
+            Self::BornDescription(extras, it) => Self::Description(with(extras, it)),
+            Self::BornMet(extras, it, interest) => Self::Met((with(extras, it), interest)),
+            Self::BornEarlyMet(extras, it, tail) => Self::EarlyMet(with(extras, it), tail),
             other => other,
         }
     }

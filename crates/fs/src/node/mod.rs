@@ -27,6 +27,8 @@ use crate::Settings;
 use crate::interface::{DueOpen, Error, InodeId, Result};
 use crate::setback::{Attempt, Setback};
 use crate::signal::Signal;
+use crate::volume::charges::Budget;
+use crate::volume::shortage::Search;
 use crate::volume::space::Space;
 use crate::volume::{Owner, Settling, Step, Stop, Storage, Transaction, View, Want};
 
@@ -59,6 +61,8 @@ pub(crate) trait Remedies {
     fn make_new_version(self: Rc<Self>, inode: InodeId) -> Remedy;
     /// For [`Want::Claims`].
     fn recall_claims(self: Rc<Self>, directory: InodeId, slot: Option<u32>) -> Remedy;
+    /// For [`Want::Allowance`].
+    fn draw_allowance(self: Rc<Self>, budget: Budget, growth: i64, search: Search) -> Remedy;
 }
 
 #[derive(Default)]
@@ -276,6 +280,11 @@ impl Node {
                     drop(group.take());
                     let _searching = self.member.begin_long_job();
                     Box::pin(self.find_backing(bytes, search)).await?;
+                }
+                Want::Allowance { account, measure, growth, search } => {
+                    drop(group.take());
+                    let _waiting = self.member.begin_long_job();
+                    self.remedies()?.draw_allowance((account, measure), growth, search).await?;
                 }
                 Want::RoomToSplit { inode, page, search } => {
                     drop(group.take());

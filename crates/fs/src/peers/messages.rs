@@ -6,12 +6,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use glockworks_cluster::records::Target;
 use glockworks_cluster::{CallError, Incarnation, Tenure};
+use glockworks_format::counts::Account;
+use glockworks_format::quotas::Table;
 use glockworks_lock::claims::{Claimant, NameKey, SplitId};
 use glockworks_runtime::sleep;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Peers;
+use super::allowances::{Draw, Recount};
 use super::watchers::Word;
 use crate::interface::{InodeId, MovedDirectory};
 use crate::volume::file::SIZE_MAX;
@@ -69,6 +72,14 @@ pub(crate) enum Message<W> {
     /// granted. From level 16.
     Deputise(SplitId, Vec<NameKey>),
     Reserve(SplitId, NameKey),
+    /// The answer is the receiver's own table, if that is newer. These four are from level 16.
+    Quotas(Table),
+    /// For the treasurer of [allowances](super::allowances).
+    Draw(Draw),
+    /// For every node. The answer is its slot's counts.
+    Recount(Recount),
+    /// For the walker of this tree, before the inode gets a new name in it. Its answer is empty.
+    Unwalked(Account, InodeId),
 }
 
 impl<W: Serialize> Message<W> {

@@ -1,16 +1,20 @@
 //! What nodes tell and ask each other, apart from work for a host.
 
+pub(crate) mod allowances;
 mod closes;
 mod directories;
 pub(crate) mod messages;
 mod owners;
 pub(crate) mod shared_cache;
+mod unwalked;
 pub(crate) mod watchers;
 
 use std::rc::Rc;
 
+use self::allowances::Treasury;
 use self::directories::Listeners;
 use self::shared_cache::SharedCache;
+use self::unwalked::Unwalked;
 use crate::coherence::Locks;
 use crate::node::Node;
 
@@ -20,6 +24,8 @@ pub(crate) struct Peers {
     pub(crate) locks: Rc<Locks>,
     listeners: Listeners,
     shared_cache: SharedCache,
+    treasury: Treasury,
+    pub(crate) unwalked: Unwalked,
 }
 
 impl Peers {
@@ -29,6 +35,8 @@ impl Peers {
             locks,
             listeners: Default::default(),
             shared_cache: Default::default(),
+            treasury: Default::default(),
+            unwalked: Default::default(),
         })
     }
 }

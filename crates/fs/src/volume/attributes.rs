@@ -45,7 +45,7 @@ pub(crate) fn may_be_running(inode: &Inode) -> bool {
 pub(crate) fn attributes_of(inode: &Inode) -> Attributes {
     let time =
         |time: Time| Timestamp { seconds: time.seconds.get(), nanoseconds: time.nanoseconds.get() };
-    let allocated_bytes = inode.blocks.get().saturating_mul(BLOCK_BYTES);
+    let allocated_bytes = inode.charged_blocks().saturating_mul(BLOCK_BYTES);
     Attributes {
         inode: InodeId(inode.id()),
         parent: is_directory(inode).then(|| InodeId(inode.parent.get())),
@@ -56,16 +56,17 @@ pub(crate) fn attributes_of(inode: &Inode) -> Attributes {
         links: inode.links.get(),
         user: inode.user.get(),
         group: inode.group.get(),
-        device: inode.device.get(),
+        device: inode.device_number(),
         size: if is_directory(inode) { allocated_bytes.max(BLOCK_BYTES) } else { inode.size.get() },
         // Some programs take a file with no blocks to be all holes, but its bytes may be inline.
-        allocated_bytes: allocated_bytes.max(inode.size.get().min(1) * 512),
+        allocated_bytes: allocated_bytes.max(inode.bytes().min(1) * 512),
         accessed: time(inode.accessed),
         modified: time(inode.modified),
         changed: time(inode.changed),
         contents_version: inode.contents_version(),
         writers_turn: if is_directory(inode) { 0 } else { inode.writers_turn() },
         born: inode.born(),
+        quota_tree: inode.quota_tree(),
     }
 }
 
@@ -100,7 +101,7 @@ pub(crate) fn change_hosted(
 ) -> Step<()> {
     let stored = require_sure(change, inode)?;
     let changes_access = changes.permissions.or(changes.user).or(changes.group).is_some();
-    let (old, new) = (stored.size.get(), changes.size.unwrap_or(stored.size.get()));
+    let (old, new) = (stored.bytes(), changes.size.unwrap_or(stored.bytes()));
     if new < old || changes_access || sets_a_date(changes) && !is_directory(&stored) {
         return Err(Setback::Changed.into());
     }
@@ -114,6 +115,9 @@ pub(crate) fn apply(
     changes: &AttributeChanges,
 ) -> Step<()> {
     require_sure(change, inode)?;
+    if changes.user.is_some() {
+        change.answer_to_quotas(inode);
+    }
     if let Some(size) = changes.size {
         touch(change.inode_mut(inode)?);
         if size < change.inode(inode)?.size.get() {

@@ -109,6 +109,13 @@ pub(crate) fn fill_hole(
     };
     let extent = Extent { logical: hole.start, physical: run.start, length: run.length, unwritten };
     extents::insert(change, tree, extent)?;
+    // The fault that a block is lent for may only be reading.
+    if !(unwritten
+        && change.is_a_loan
+        && change.inode_mut(inode)?.add_lent_blocks(run.length.into()))
+    {
+        change.answer_to_quotas(inode);
+    }
     if change.space.backing.grain_bytes().is_some() {
         // A long allocation writes nothing else, but each new group's header can count for megabytes.
         let group = change.geometry.group_of_block(run.start).expect("it came from a group");

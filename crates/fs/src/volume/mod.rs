@@ -9,6 +9,7 @@ pub(crate) mod attributes;
 pub(crate) mod backing;
 mod buffer;
 mod cache;
+pub(crate) mod charges;
 pub(crate) mod claimed;
 pub(crate) mod clearing;
 mod commit;

@@ -60,8 +60,15 @@ impl Reaping {
 
     /// Ends after a round, or as soon as that has made room for a transaction.
     pub(crate) async fn hurry(&self) {
-        let (round, before) = (self.start_round(), self.freed.get());
-        let ample = before + u64::from(Room::Blocks.ample());
+        self.hurry_until(self.freed.get() + u64::from(Room::Blocks.ample())).await;
+    }
+
+    pub(crate) async fn await_round(&self) {
+        self.hurry_until(u64::MAX).await;
+    }
+
+    async fn hurry_until(&self, ample: u64) {
+        let round = self.start_round();
         let is_enough = || self.rounds_ended.get() >= round || self.freed.get() >= ample;
         _ = timeout(ROUND_PATIENCE, self.changed.until(is_enough)).await;
     }

@@ -7,6 +7,7 @@ use glockworks_format::inline;
 use glockworks_format::sums::{self, Sum};
 
 use super::attributes::touch;
+use super::charges::end_loans;
 use super::clearing::require_zeros_up_to;
 use super::contents::{clear_tail, fill_hole, page_contents, store_pages};
 use super::file::{PAGE, check_growth, regular_file};
@@ -18,7 +19,11 @@ pub(crate) fn cut_out(change: &mut Transaction, inode: InodeId, pages: Range<u64
     change.may_use_reserve = true;
     // The sums go first, since they can leave the room that a split extent needs.
     let mut offcuts = sums::cut(change, change.tree(inode), pages.clone())?;
-    offcuts.extend(extents::cut(change, change.tree(inode), pages)?);
+    let tree = change.tree(inode);
+    let before = tree.inode(change)?.blocks.get();
+    offcuts.extend(extents::cut(change, tree, pages)?);
+    let cut = before.saturating_sub(tree.inode(change)?.blocks.get());
+    end_loans(change, inode, cut)?;
     change.free_data(inode, offcuts);
     Ok(())
 }

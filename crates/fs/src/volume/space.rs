@@ -9,9 +9,11 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use glockworks_format::counts::Account;
 use glockworks_format::{BlockKind, Blocks, BlocksMut, Geometry, GroupHeader, Place, Run};
 
 use super::backing::Backing;
+use super::charges::Limits;
 use super::claimed::Rolls;
 use super::reaping::Reaping;
 use super::shortage::{Search, Shortage};
@@ -72,6 +74,7 @@ pub(crate) struct Space {
     pub(crate) running_low: Cell<bool>,
     pub(crate) ran_low: Signal,
     pub(crate) backing: Backing,
+    pub(crate) limits: Limits,
     pub(crate) reaper: Reaping,
     pub(crate) rolls: Rolls,
     /// Once this commit is durable, so is every claimant, and every name that is not claimed.
@@ -96,6 +99,7 @@ impl Space {
             running_low: Cell::new(true),
             ran_low: Signal::default(),
             backing: Backing::default(),
+            limits: Limits::new(Account(geometry.root_inode())),
             reaper: Reaping::default(),
             rolls: Rolls::default(),
             last_footing: Cell::default(),

@@ -8,6 +8,7 @@ use std::cell::Cell;
 use std::ops::Range;
 
 use bytes::Bytes;
+use glockworks_format::counts::{Account, Charge};
 use glockworks_format::journal::RecordBuilder;
 use glockworks_format::offcuts::{self, Offcut};
 use glockworks_format::{
@@ -18,6 +19,7 @@ use smallvec::SmallVec;
 use super::backing::Bill;
 use super::buffer::DataBuffer;
 use super::cache::Cache;
+use super::charges::{self, Measure};
 use super::edges::Sectors;
 use super::opens::LastOpen;
 use super::overwrites::Overwrites;
@@ -56,6 +58,13 @@ pub(crate) enum Want {
     Room(Room, Search),
     /// That the storage behind the disk have room for so many new bytes.
     Backing(u64, Search),
+    /// That this node may add so much to what it has stored under a quota.
+    Allowance {
+        account: Account,
+        measure: Measure,
+        growth: i64,
+        search: Search,
+    },
     /// Room for a tree node, only to split the unwritten extent that has this page.
     RoomToSplit {
         inode: InodeId,
@@ -141,6 +150,10 @@ pub(crate) struct Transaction<'a> {
     /// Whether a block that has no sum gets one when it is written.
     pub(crate) starts_sums: bool,
     pub(super) summing: &'a Summing,
+    /// It may take an inode out of its quota's tree, and put it in none.
+    pub(crate) may_leave_a_tree: bool,
+    /// See [`Self::answer_to_quotas`].
+    refusable: Option<InodeId>,
     view: View,
     cache: &'a Cache,
     buffer: &'a DataBuffer,
@@ -175,6 +188,8 @@ impl<'a> Transaction<'a> {
             has_new_version: false,
             starts_sums: false,
             summing,
+            may_leave_a_tree: false,
+            refusable: None,
             view,
             cache,
             buffer,
@@ -271,6 +286,33 @@ impl<'a> Transaction<'a> {
             true => Ok(()),
             false => Err(Stop::Wants(Want::Backing(self.changes.bill.bytes, self.search))),
         }
+    }
+
+    /// Call if `inode` is to get more at a program's wish. Any other growth is counted, but never refused.
+    pub(crate) fn answer_to_quotas(&mut self, inode: InodeId) {
+        if !self.may_use_reserve {
+            self.refusable = Some(inode);
+        }
+    }
+
+    /// Compares each inode with what it was, so that no change can forget to be counted.
+    fn enter_charges(&mut self) -> Step<()> {
+        let mut changed = SmallVec::<[_; 2]>::new();
+        for copy in self.changes.copies.iter().filter(|it| it.place.kind == BlockKind::Inode) {
+            let inode = Inode::view(&copy.bytes);
+            if inode.quota_tree().is_some() || inode.mode == 0 || self.may_leave_a_tree {
+                let before = match copy.new {
+                    true => Charge::default(),
+                    false => Charge::of(Inode::view(self.cached(copy.place)?)),
+                };
+                let after = Charge::of(inode);
+                changed.extend((before != after).then_some((InodeId(inode.id()), (before, after))));
+            }
+        }
+        // First, so that it is judged by its own growth, and not by that of its directory too.
+        changed.sort_unstable_by_key(|&(inode, _)| self.refusable != Some(inode));
+        (changed.into_iter())
+            .try_for_each(|(inode, both)| charges::enter(self, both, self.refusable == Some(inode)))
     }
 
     /// The contents of a data block that a write will cover only part of. Only its `needed` sectors
@@ -387,6 +429,7 @@ impl<'a> Transaction<'a> {
         if let Some(inode) = self.changes.data.first().map(|write| write.inode) {
             self.inode_mut(inode)?;
         }
+        self.enter_charges()?;
         let (slot, mut runs) = (self.slot_tree(), 0);
         for offcut in std::mem::take(&mut self.offcuts) {
             match offcut {

@@ -7,6 +7,7 @@
 use bytes::Bytes;
 use glockworks_format::extents::{self, Extent};
 
+use super::charges::end_loans;
 use super::contents::write_pages;
 use super::file::PAGE;
 use super::space::Room;
@@ -22,6 +23,9 @@ pub(super) static ZEROS: [u8; PAGE] = [0; PAGE];
 pub(crate) fn mark_written(change: &mut Transaction, inode: InodeId, piece: Extent) -> Step<()> {
     let (tree, page) = (change.tree(inode), piece.logical);
     change.claim_backing(piece.physical * PAGE_BYTES, u64::from(piece.length) * PAGE_BYTES)?;
+    if end_loans(change, inode, piece.length.into())? {
+        change.answer_to_quotas(inode);
+    }
     extents::mark_written(change, tree, page..piece.logical_end()).map_err(|stop| match stop {
         Stop::Wants(Want::Room(Room::Blocks, search)) => {
             Stop::Wants(Want::RoomToSplit { inode, page, search })
@@ -50,6 +54,7 @@ pub(crate) fn zero_some(
     let is_last = end - first <= BLOCKS_PER_TRANSACTION;
     if is_last {
         extents::mark_all_written(change, tree, extent)?;
+        end_loans(change, inode, extent.length.into())?;
     }
     Ok(is_last)
 }

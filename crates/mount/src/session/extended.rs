@@ -9,6 +9,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use glockworks_fs::access::{AccessList, Credentials, ListKind, Tag};
 use glockworks_fs::interface::{Error, ExtendedAttributeMode, Operations};
+use glockworks_fs::quotas::Subject;
 use glockworks_fuse::abi::{GetExtendedAttributeIn, LengthOut, SetExtendedAttributeIn};
 use nix::errno::Errno;
 
@@ -27,6 +28,7 @@ fn take_supported_name(call: &mut Call, otherwise: Errno) -> Result<Bytes, Errno
     let namespaces: [&[u8]; 3] = [b"user.", b"trusted.", b"security."];
     if !namespaces.iter().any(|namespace| name.starts_with(namespace))
         && ListKind::named(&name).is_none()
+        && Subject::named(&name).is_none()
     {
         return Err(Errno::EOPNOTSUPP);
     }

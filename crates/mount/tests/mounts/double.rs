@@ -88,6 +88,7 @@ impl Volume {
             changed: time,
             contents_version: 0,
             writers_turn: 0,
+            quota_tree: None,
         };
         let (data, names, holders) = Default::default();
         self.0

@@ -12,6 +12,7 @@ pub mod decay;
 mod kernel;
 mod model;
 pub mod mount;
+pub mod quotas;
 pub mod races;
 pub mod repair;
 pub mod scale;
@@ -128,11 +129,7 @@ pub async fn simulate_with_agent() {
 async fn torment_and_check(simulation: Rc<Simulation>) {
     let empty = simulation.usage().await;
     let mut tenants = work_under_faults(&simulation).await;
-    simulation.stop().await;
-    simulation.boot().await;
-    for tenant in &mut tenants {
-        tenant.take_stock(None).await;
-    }
+    simulation.restart_and_take_stock(&mut tenants).await;
     simulation.check_space_comes_back(empty).await;
 }
 
@@ -229,6 +226,14 @@ impl Simulation {
         self.farm.boot(Rc::new(mount)).await;
         for host in self.farm.nodes() {
             self.mount_where(|mount| mount.life.host == host).await;
+        }
+    }
+
+    async fn restart_and_take_stock(self: &Rc<Self>, tenants: &mut [Tenant]) {
+        self.stop().await;
+        self.boot().await;
+        for tenant in tenants {
+            tenant.take_stock(None).await;
         }
     }
 

@@ -16,7 +16,7 @@ use crate::world::world;
 const TINY_BYTES: u64 = Volume::TINY.size_bytes;
 
 /// How long freed space may take to show in `statfs`, on a farm with nothing else to do.
-const LONGEST_RETURN_OF_SPACE: Duration = Duration::from_secs(120);
+pub(super) const LONGEST_RETURN_OF_SPACE: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Volume {

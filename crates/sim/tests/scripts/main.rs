@@ -34,6 +34,7 @@ mod opens;
 mod outages;
 mod overlaps;
 mod punches;
+mod quotas;
 mod races;
 mod reaping;
 mod refusals;

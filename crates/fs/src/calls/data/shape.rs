@@ -14,7 +14,7 @@ use crate::node::lock_of;
 use crate::setback::Attempt;
 use crate::volume::attributes::now;
 use crate::volume::clearing::{Method, clear_some};
-use crate::volume::file::SIZE_MAX;
+use crate::volume::file::{SIZE_MAX, regular_file};
 use crate::volume::losses::keep_advances_for_good;
 use crate::volume::shape::{allocate_ahead, extend};
 use crate::volume::{Step, Transaction};
@@ -81,6 +81,10 @@ impl Data {
             };
             let step = self.hosts.transact_resizing(held, |change| {
                 keep_advances_for_good(change, inode)?;
+                if regular_file(change, inode)?.quota_tree().is_some() {
+                    change.inode_mut(inode)?.note_room_kept();
+                    change.answer_to_quotas(inode);
+                }
                 let left = allocate_ahead(change, inode, pages.clone())?;
                 stamp(change, left.start >= pages.end).map(|()| left)
             });
@@ -144,7 +148,7 @@ impl Data {
                     (bytes, method) = (rest, Method::of(kind));
                     self.note_step(inode, &mut piece, bytes.start / PAGE_BYTES);
                 }
-                Err(Error::NoSpace) if !matches!(method, Method::Overwrite) => {
+                Err(Error::NoSpace | Error::OverQuota) if !matches!(method, Method::Overwrite) => {
                     method = Method::Overwrite;
                 }
                 Err(Error::Unavailable(_)) => sleep(RETRY_PAUSE).await,

@@ -7,6 +7,7 @@ use glockworks_cluster::{Deferral, Mode};
 use glockworks_format::{FileType, Inode, inline};
 use glockworks_runtime::random;
 
+use super::borders::Borders;
 use super::{Names, links};
 use crate::access::{Credentials, ListKind};
 use crate::coherence::{InodeState, LockSet};
@@ -42,6 +43,7 @@ fn make_inode(
     if notes_birth {
         stored.note_birth(stored.changed);
     }
+    change.answer_to_quotas(inode);
     if !new.link_target.is_empty() {
         inline::write(change, change.tree(inode), &new.link_target)?;
     }
@@ -65,8 +67,9 @@ fn set_attributes(stored: &mut Inode, new: &NewInode, parent: &Attributes) {
     stored.mode.set(new.mode);
     stored.user.set(new.user);
     stored.group.set(if inherits != 0 { parent.group } else { new.group });
-    stored.device.set(new.device);
+    stored.set_device_number(new.device);
     stored.size.set(new.link_target.len() as u64);
+    stored.set_quota_tree(parent.quota_tree);
     touch(stored);
     stored.accessed = stored.modified;
     if is_directory(stored) {
@@ -225,7 +228,13 @@ impl Names {
         };
         let change = NameChange::new(child, None, Some(name));
         let wanted = Wanted { change, replaced: None, is_confirmed: false, must_last: false };
-        match self.hosts.claims.senders.change(&self.hosts, parent, wanted, make).await? {
+        let spare_the_inode = |setback: &Setback| {
+            if matches!(setback, Setback::Failed(Error::OverQuota)) {
+                self.node.return_unused_inode(inode);
+            }
+        };
+        let claimed = self.hosts.claims.senders.change(&self.hosts, parent, wanted, make).await;
+        match claimed.inspect_err(spare_the_inode)? {
             Claimed::Done(attributes) => {
                 self.hosts.remember_name(parent, name, child);
                 return Ok(attributes);
@@ -243,7 +252,7 @@ impl Names {
             links::add_unsure(change, inode, (parent.id, name))?;
             Ok(made)
         });
-        let attributes = attributes_of(&made.await?);
+        let attributes = attributes_of(&made.await.inspect_err(spare_the_inode)?);
         let work = Work::Insert { name: Bytes::copy_from_slice(name), child };
         self.change_name_at_host(parent, inode, work, true).await?;
         self.hosts.remember_name(parent, name, child);
@@ -258,6 +267,7 @@ impl Names {
         name: &[u8],
     ) -> Attempt<Entry> {
         check_name(name)?;
+        let borders = Borders::around(&self.calls, [parent; 2]).await?;
         let _gate = self.pass_gate(parent).await?;
         let mut locks = LockSet::default();
         self.locks
@@ -269,6 +279,9 @@ impl Names {
         if let Err(refusal) = caller.may_link(&file).and_then(|()| caller.may_change_names(&above))
         {
             return Err(self.explain_refusal(caller, directory, name, refusal).await?.into());
+        }
+        if Borders::may_matter(&self.calls) {
+            Box::pin(borders.admit_link(&self.calls, &locks, locks.get(inode))).await?;
         }
         let hosted = match directory.deferred() {
             Some(_) => Some(Box::pin(self.link_through_host(directory, name, inode)).await),

@@ -47,7 +47,7 @@ fn orphan_if_nameless(change: &mut Transaction, inode: InodeId) -> Step<()> {
 
 fn count_one_less(change: &mut Transaction, inode: InodeId) -> Step<()> {
     let stored = require_sure(change, inode)?;
-    if stored.entries != 0 {
+    if stored.names() != 0 {
         return Err(Error::NotEmpty.into());
     }
     change.may_use_reserve = true;

@@ -5,6 +5,7 @@
 //! If the directory is hot, its host does the one half and this node the other, and [`links`]
 //! keeps them consistent through a crash of either.
 
+pub(super) mod borders;
 mod create;
 mod keeping;
 mod known;
@@ -25,7 +26,10 @@ use crate::interface::InodeId;
 use crate::node::Node;
 use crate::node::{Remedies, Remedy};
 use crate::peers::Peers;
+use crate::peers::allowances::draw;
 use crate::setback::Attempt;
+use crate::volume::charges::Budget;
+use crate::volume::shortage::Search;
 use crate::volume::{Owner, Step, Transaction};
 
 /// The calls on names.
@@ -82,6 +86,10 @@ impl Remedies for Names {
 
     fn make_new_version(self: Rc<Self>, inode: InodeId) -> Remedy {
         Box::pin(async move { self.locks.save_new_version(inode).await })
+    }
+
+    fn draw_allowance(self: Rc<Self>, budget: Budget, growth: i64, search: Search) -> Remedy {
+        Box::pin(async move { draw(&self.peers, budget, growth, search).await })
     }
 
     fn recall_claims(self: Rc<Self>, directory: InodeId, slot: Option<u32>) -> Remedy {

@@ -13,6 +13,7 @@ use glockworks_format::Inode;
 
 use self::ancestry::Ancestry;
 use self::hosted::{SentRename, count_move, whose_host, worth_attracting};
+use super::borders::Borders;
 use super::remove::{check_expected, check_type};
 use super::{Names, links};
 use crate::access::Credentials;
@@ -140,6 +141,7 @@ impl Names {
         expected: Expected,
     ) -> Attempt<Renamed> {
         check_name(from.1).and(check_name(to.1))?;
+        let borders = Borders::around(&self.calls, [from.0, to.0]).await?;
         let mut hosts_can_do_it = mode != RenameMode::Exchange;
         let (mut ancestry, mut may_attract) = (None, hosts_can_do_it);
         // A host is first asked on the guess that the new name is free, and tells if it is not.
@@ -187,6 +189,9 @@ impl Names {
                 self.check_rename(caller, &locks, &rename).await?;
                 check_expected(Some(child), expected.from)?;
                 check_expected(other, expected.to)?;
+                if Borders::may_matter(&self.calls) {
+                    Box::pin(borders.admit_rename(&self.calls, &locks, rename.inodes())).await?;
+                }
                 self.once_renamed(&rename).await
             };
             let renamed = match judge.await {

@@ -1,0 +1,120 @@
+//! Quotas, as an administrator sets them and as programs meet them.
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::path::Path;
+
+use serde_json::json;
+
+use crate::farm::{Farm, Job, eventually, glockworks, seconds, shell};
+
+const MEGABYTE: usize = 1 << 20;
+
+fn quota(words: &str, path: &Path) -> Job {
+    Job::start(glockworks(&format!("quota {words}")).arg(path))
+}
+
+#[track_caller]
+fn assert_over<T>(outcome: std::io::Result<T>) {
+    assert_eq!(outcome.err().map(|error| error.kind()), Some(ErrorKind::QuotaExceeded));
+}
+
+/// Returns how many megabytes it wrote, and synced, before it was refused.
+fn fill(path: &Path) -> usize {
+    let mut file = File::create(path).unwrap();
+    assert_over((0..1000).try_for_each(|_| file.write_all(&vec![7; MEGABYTE])));
+    file.sync_all().unwrap();
+    file.metadata().unwrap().size() as usize / MEGABYTE
+}
+
+#[test]
+// needs: kind=waits cores=2 seconds=15
+fn a_shows_limit_holds_on_every_node_through_a_crash_and_a_restart() {
+    let farm = Farm::start("--nodes 3 --size 4G");
+    let show = |node, inside: &str| farm.on(node, &format!("show/{inside}"));
+    fs::create_dir_all(show(0, "shot")).unwrap();
+    fs::write(show(1, "shot/plate"), vec![1; 8 * MEGABYTE]).unwrap();
+    let table = quota("set --bytes 32M --files 6", &show(2, "")).succeeds();
+    assert!(table.contains("/show  8.00 MiB  32.00 MiB      3      6"), "{table}");
+
+    assert_eq!(fill(&show(0, "first")), 24);
+    farm.kill("node-0");
+    assert!(fs::read(show(1, "first")).unwrap() == vec![7; 24 * MEGABYTE]);
+    assert_eq!(fill(&show(1, "second")), 0);
+    let frame = File::create_new(show(2, "frame")).unwrap();
+    assert_over(fs::create_dir(show(1, "one-too-many")));
+    assert_eq!(nix::fcntl::posix_fallocate(&frame, 0, 4096), Err(nix::errno::Errno::EDQUOT));
+    frame.set_len(MEGABYTE as u64).unwrap();
+    #[expect(unsafe_code, reason = "mapping a file")]
+    // SAFETY: nothing else uses the file.
+    let mut mapping = unsafe { memmap2::MmapMut::map_mut(&frame) }.unwrap();
+    mapping.fill(3);
+    assert_over(mapping.flush());
+    drop((mapping, frame));
+    let expected = json!({ "quotas": [{
+        "tree": "/show", "user": null, "counting": false,
+        "bytes": 32 * MEGABYTE, "bytes_limit": 32 * MEGABYTE, "files": 6, "files_limit": 6,
+    }]});
+    assert_eq!(quota("get --json", &show(1, "shot/plate")).json(), expected);
+
+    let moved = fs::rename(show(1, "shot"), farm.on(1, "shot"));
+    assert_eq!(moved.unwrap_err().kind(), ErrorKind::CrossesDevices);
+    Job::start(shell("mv show/shot shot").current_dir(farm.on(1, ""))).succeeds();
+    let has_room = || fs::write(show(2, "second"), vec![2; MEGABYTE]).is_ok();
+    eventually("another node's delete makes room", seconds(10), has_room);
+
+    farm.down();
+    farm.up("").succeeds();
+    assert_eq!(fill(&show(0, "third")), 7);
+    quota("remove", &show(1, "")).succeeds();
+    fs::write(show(0, "third"), vec![3; 40 * MEGABYTE]).unwrap();
+    fs::rename(show(2, "third"), farm.on(2, "third")).unwrap();
+    assert_eq!(xattr::list(farm.on(0, "")).unwrap().count(), 0);
+    farm.stop_and_check();
+}
+
+#[test]
+// needs: kind=waits cores=2 seconds=5
+fn a_user_is_limited_everywhere_and_bad_orders_change_nothing() {
+    let farm = Farm::start("--nodes 2 --size 4G");
+    let (root, home, file) = (farm.on(0, ""), farm.on(0, "home"), farm.on(0, "file"));
+    fs::create_dir(&home).unwrap();
+    fs::write(&file, vec![1; 3 * MEGABYTE]).unwrap();
+    [&home, &file].into_iter().for_each(|path| chown(path, Some(4321), None).unwrap());
+    quota("set --user 4321 --bytes 5M", &root).succeeds();
+
+    fs::set_permissions(farm.path(""), fs::Permissions::from_mode(0o755)).unwrap();
+    // The program's own folder may be closed to that user.
+    let as_user = |script: &str| {
+        let prefix = r#"exec 3<"$GLOCKWORKS"; setpriv --reuid 4321 --regid 4321 --clear-groups"#;
+        Job::start(shell(&format!("{prefix} {script}")).current_dir(farm.on(1, "home")))
+    };
+    assert!(as_user("dd if=/dev/zero of=big bs=1M count=9").fails().contains("quota exceeded"));
+    let own = as_user("/proc/self/fd/3 quota get --user 4321 --json .").json();
+    assert_eq!(own["quotas"][0]["bytes"], 5 * MEGABYTE);
+
+    let before = quota("list --json", &root).json();
+    for words in ["set --user 4321 --bytes 1T", "set", "remove --user 4321", "list", "get --user 1"]
+    {
+        assert!(as_user(&format!("/proc/self/fd/3 quota {words} .")).fails().contains("only root"));
+    }
+    for (words, path, advice) in [
+        ("set --bytes 1G", &file, "not a directory"),
+        ("set --bytes 1G", &farm.path("log"), "under a mount point"),
+        ("set --bytes 1G", &farm.on(0, "missing"), "No such file"),
+        ("set --bytes 500", &home, "add a unit"),
+        ("set --bytes -1G", &home, "such as 256M"),
+        ("set --files 1.5", &home, "whole number"),
+        ("set --user no-such-user", &home, "the user's number"),
+        ("remove", &home, "no such quota"),
+        ("remove --user 1", &home, "no such quota"),
+        ("remove", &root, "remove those first"),
+    ] {
+        let (code, output) = quota(words, path).ends();
+        assert!(code != Some(0) && output.contains(advice), "{words}: {output}");
+    }
+    assert_eq!(quota("list --json", &root).json(), before);
+    assert_eq!(before["quotas"].as_array().unwrap().len(), 2);
+    farm.stop_and_check();
+}

@@ -1,0 +1,81 @@
+//! The table of a volume's quotas, which is a hidden extended attribute of its root.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use zerocopy::little_endian::U64;
+use zerocopy::{FromBytes, IntoBytes};
+
+use crate::Geometry;
+use crate::counts::{Account, Amount};
+
+pub const TABLE_NAME: &[u8] = b"system.glockworks.quotas";
+/// So that the table fits in one attribute.
+pub const QUOTAS_MAX: usize = 2000;
+pub const NO_LIMIT: i64 = i64::MAX;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quota {
+    pub limit: Amount,
+    /// For a tree, the next one around it, towards whose limit it counts too.
+    pub within: Option<Account>,
+}
+
+impl Default for Quota {
+    fn default() -> Self {
+        Self { limit: Amount { blocks: NO_LIMIT, files: NO_LIMIT }, within: None }
+    }
+}
+
+/// A directory has gained or lost its quota, and not all inodes beneath it name their new tree yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Walk {
+    pub top: Account,
+    /// The incarnation that is seeing to it.
+    pub walker: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Table {
+    /// Rises with each change.
+    pub version: u64,
+    pub walk: Option<Walk>,
+    pub quotas: BTreeMap<Account, Quota>,
+}
+
+/// The first has the version and the walk, and each of the others a quota.
+type Row = [U64; 4];
+
+impl Table {
+    pub fn encode(&self) -> Vec<u8> {
+        let (top, walker) = self.walk.map_or((0, 0), |walk| (walk.top.0, walk.walker));
+        let rows = self.quotas.iter().map(|(account, Quota { limit, within })| {
+            [account.0, within.map_or(0, |it| it.0), limit.blocks as u64, limit.files as u64]
+        });
+        let rows = std::iter::once([self.version, top, walker, 0]).chain(rows);
+        rows.map(|row| row.map(U64::new)).collect::<Vec<Row>>().as_bytes().to_vec()
+    }
+
+    pub fn decode(value: &[u8]) -> Option<Self> {
+        let mut rows = <[Row]>::ref_from_bytes(value).ok()?.iter().map(|row| row.map(U64::get));
+        let [version, top, walker, _] = rows.next()?;
+        let tree = |id| (id != 0).then_some(Account(id));
+        let quotas = rows.map(|[account, within, blocks, files]| {
+            let limit = Amount { blocks: blocks as i64, files: files as i64 };
+            (Account(account), Quota { limit, within: tree(within) })
+        });
+        let walk = tree(top).map(|top| Walk { top, walker });
+        Some(Self { version, walk, quotas: quotas.collect() })
+    }
+
+    /// Whether each of its trees could be an inode of the volume.
+    pub fn fits(&self, geometry: &Geometry) -> bool {
+        let around = self.quotas.values().filter_map(|quota| quota.within);
+        let mut trees = self.trees().chain(around).chain(self.walk.map(|walk| walk.top));
+        self.quotas.len() <= QUOTAS_MAX && trees.all(|it| geometry.group_of_inode(it.0).is_some())
+    }
+
+    pub fn trees(&self) -> impl Iterator<Item = Account> {
+        self.quotas.range(Account::LEAST_TREE..).map(|(&tree, _)| tree)
+    }
+}

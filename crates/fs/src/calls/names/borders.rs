@@ -1,0 +1,155 @@
+//! Keeping each inode in the tree that it is counted in: no rename or link crosses a quota's border.
+//!
+//! A directory says which tree it is in, except during a walk, when only its ancestors can. A name that
+//! moves then could slip past the walker, so that is told first. One that was judged before the walk
+//! was announced cannot: its call keeps both directories' locks, for which the walker must wait.
+
+use std::rc::Rc;
+
+use glockworks_cluster::{Incarnation, Mode};
+use glockworks_format::counts::Account;
+use glockworks_format::quotas::Table;
+
+use crate::calls::Calls;
+use crate::coherence::{InodeState, LockSet};
+use crate::interface::{Attributes, Error, InodeId};
+use crate::peers::messages::Message;
+use crate::setback::{Attempt, Setback};
+use crate::volume::attributes::require_sure;
+use crate::volume::charges::move_to_tree;
+
+/// A damaged directory may be its own ancestor.
+const DEPTH_MAX: usize = 1 << 16;
+
+/// Call with no lock held.
+pub(crate) async fn glance(calls: &Rc<Calls>, inode: InodeId) -> Attempt<Attributes> {
+    calls.seen_under_lock(&*calls.locks.lock(inode, Mode::Shared).await?).await
+}
+
+/// The first of a directory and its ancestors that `is_top`. Call with no inode's lock held.
+pub(crate) async fn nearest_top(
+    calls: &Rc<Calls>,
+    mut directory: InodeId,
+    is_top: impl Fn(Account) -> bool,
+) -> Attempt<Option<Account>> {
+    for depth in 0..DEPTH_MAX {
+        if is_top(Account(directory.0)) {
+            return Ok(Some(Account(directory.0)));
+        }
+        directory = match glance(calls, directory).await {
+            Ok(seen) if seen.parent == Some(directory) => return Ok(None),
+            Ok(seen) if seen.links == 0 && depth == 0 => return Err(Error::NotFound.into()),
+            Ok(seen) => seen.parent.ok_or(Error::NotDirectory)?,
+            Err(Setback::Failed(Error::Stale)) if depth > 0 => return Err(Setback::Changed),
+            Err(setback) => return Err(setback),
+        };
+    }
+    Err(calls.node.geometry.inode_place(directory.0).damage("is its own ancestor").into())
+}
+
+/// What a call finds out before it takes its locks.
+pub(super) struct Borders {
+    table: Option<Rc<Table>>,
+    directories: [InodeId; 2],
+    /// Only during a walk.
+    trees: Option<[Option<Account>; 2]>,
+}
+
+impl Borders {
+    pub(super) async fn around(calls: &Rc<Calls>, directories: [InodeId; 2]) -> Attempt<Self> {
+        let (table, mut trees) = (calls.node.space.limits.table(), None);
+        if let Some(table) = &table
+            && let Some(walk) = table.walk
+        {
+            let is_top = |it| it == walk.top || table.quotas.contains_key(&it);
+            let find = |index: usize| Box::pin(nearest_top(calls, directories[index], is_top));
+            trees = Some([find(0).await?, find(1).await?]);
+        }
+        Ok(Self { table, directories, trees })
+    }
+
+    /// False on a volume that has never had a quota. Call under the locks.
+    pub(super) fn may_matter(calls: &Calls) -> bool {
+        calls.node.space.limits.table().is_some()
+    }
+
+    /// A repair can leave inodes that name a tree which has no quota. They count towards the root's.
+    fn known(&self, calls: &Calls, tree: Option<Account>) -> Option<Account> {
+        let quotas = &self.table.as_ref()?.quotas;
+        tree.into_iter().chain([calls.node.space.limits.root]).find(|it| quotas.contains_key(it))
+    }
+
+    /// The tree that both directories are in.
+    async fn common_tree(&self, calls: &Rc<Calls>, locks: &LockSet) -> Attempt<Option<Account>> {
+        let version = |table: &Option<Rc<Table>>| table.as_ref().map(|it| it.version);
+        if version(&self.table) != version(&calls.node.space.limits.table()) {
+            return Err(Setback::Changed);
+        }
+        let stored = async |index: usize| {
+            let seen = calls.seen_under_lock(locks.get(self.directories[index])).await;
+            seen.map(|it| self.known(calls, it.quota_tree))
+        };
+        let [one, other] = match self.trees {
+            Some(trees) => trees,
+            None => [stored(0).await?, stored(1).await?],
+        };
+        if one == other { Ok(one) } else { Err(Error::CrossesTrees.into()) }
+    }
+
+    /// Returns whether `tree` is being walked.
+    async fn tell_walker(&self, calls: &Rc<Calls>, tree: Option<Account>, inode: InodeId) -> bool {
+        let walk = self.table.as_ref().and_then(|it| it.walk).filter(|it| Some(it.top) == tree);
+        let Some(walk) = walk else { return false };
+        match Incarnation(walk.walker) {
+            here if here == calls.node.member.incarnation() => {
+                calls.peers.unwalked.add(walk.top, inode)
+            }
+            walker => {
+                let message = Message::<()>::Unwalked(walk.top, inode).encode();
+                let _waiting = calls.node.member.begin_long_job();
+                // The next walker starts afresh.
+                let _heard_or_gone = calls.peers.tell_until_heard(walker, message, None).await;
+            }
+        }
+        true
+    }
+
+    pub(super) async fn admit_rename(
+        &self,
+        calls: &Rc<Calls>,
+        locks: &LockSet,
+        inodes: impl Iterator<Item = InodeId>,
+    ) -> Attempt<()> {
+        let tree = self.common_tree(calls, locks).await?;
+        for inode in inodes {
+            self.tell_walker(calls, tree, inode).await;
+        }
+        Ok(())
+    }
+
+    /// A file that has no name yet can be given one anywhere, and is then counted there.
+    pub(super) async fn admit_link(
+        &self,
+        calls: &Rc<Calls>,
+        locks: &LockSet,
+        file: &InodeState,
+    ) -> Attempt<()> {
+        let tree = self.common_tree(calls, locks).await?;
+        if self.tell_walker(calls, tree, file.id).await {
+            return Ok(());
+        }
+        calls
+            .node
+            .transact(|change| match require_sure(change, file.id)? {
+                stored if self.known(calls, stored.quota_tree()) == tree && stored.links != 0 => {
+                    Ok(())
+                }
+                stored if stored.links != 0 => Err(Error::CrossesTrees.into()),
+                _ => {
+                    change.answer_to_quotas(file.id);
+                    move_to_tree(change, file.id, tree)
+                }
+            })
+            .await
+    }
+}

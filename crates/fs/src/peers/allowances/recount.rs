@@ -1,0 +1,115 @@
+//! Learning every slot's counts: from its node, or from the disk if it has none that answers.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use glockworks_cluster::View;
+use glockworks_format::Inode;
+use glockworks_format::counts::{self, Account, Counts};
+use glockworks_runtime::{sleep, timeout};
+use serde::{Deserialize, Serialize};
+
+use super::mounts;
+use crate::peers::Peers;
+use crate::peers::messages::Message;
+use crate::setback::Attempt;
+use crate::volume::charges::{Budget, Round, counts_for};
+
+const PATIENCE: Duration = Duration::from_secs(1);
+const REREAD_PAUSE: Duration = Duration::from_millis(100);
+/// A vacant slot that is half written so many times in a row is damaged.
+const READS_MAX: u32 = 10;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Recount {
+    /// The node gives up its allowance, and tells the counts that bear on it.
+    Recall(Budget, Round),
+    Everything,
+}
+
+/// What the disk had. A vacant slot's counts stay the same for as long as the view does.
+#[derive(Default)]
+pub(super) struct AtRest {
+    epoch: Option<u64>,
+    slots: BTreeMap<u32, Counts>,
+}
+
+pub(crate) async fn report_counts(peers: &Rc<Peers>, recount: Recount) -> Attempt<Counts> {
+    peers
+        .node
+        .inspect(crate::volume::View::Current, |at| match recount {
+            Recount::Everything => counts::list(at, at.slot_tree(), Account(0)),
+            Recount::Recall(budget, round) => {
+                let allowance = at.space.limits.allowance(budget);
+                allowance.ceiling.set(None);
+                allowance.recalled_in.update(|last| last.max(round));
+                counts_for(at, budget.0)
+            }
+        })
+        .await
+}
+
+/// A silent node is not waited for. The disk lacks what it has done in its last seconds.
+pub(crate) async fn gather_counts(
+    peers: &Rc<Peers>,
+    view: &View,
+    recount: Recount,
+) -> Attempt<BTreeMap<u32, Counts>> {
+    let question = Message::<()>::Recount(recount).encode();
+    let ask = async |(peer, slot)| {
+        let answer = timeout(PATIENCE, peers.tell_until_heard(peer, question.clone(), None)).await;
+        Some((slot, postcard::from_bytes::<Option<Counts>>(&answer.ok()?.ok()?).ok()??))
+    };
+    let others = mounts(view).filter(|&(peer, _)| peer != peers.node.member.incarnation());
+    let mut told = BTreeMap::from_iter(join_all(others.map(ask)).await.into_iter().flatten());
+    told.insert(peers.node.member.slot(), report_counts(peers, recount).await?);
+
+    let has_all = view.members.values().filter_map(|it| it.slot).all(|it| told.contains_key(&it));
+    let mut at_rest = peers.treasury.at_rest.lock().await;
+    if !has_all || at_rest.epoch != Some(view.epoch) {
+        let slots = read_slots(peers, |slot| !told.contains_key(&slot)).await?;
+        *at_rest = AtRest { epoch: Some(view.epoch), slots };
+    }
+    Ok(at_rest.slots.clone().into_iter().chain(told).collect())
+}
+
+async fn read_slots(
+    peers: &Peers,
+    is_wanted: impl Fn(u32) -> bool,
+) -> Attempt<BTreeMap<u32, Counts>> {
+    let (disk, mut found) = (peers.node.member.disk(), BTreeMap::new());
+    for reads in 1.. {
+        let mut sectors = Vec::new();
+        peers
+            .node
+            .survey_slots(|slot, sector| {
+                if is_wanted(slot) && !found.contains_key(&slot) && !Inode::has_empty_tree(sector) {
+                    sectors.push((slot, sector.to_vec()));
+                }
+            })
+            .await?;
+        let read =
+            sectors.iter().map(|it| counts::read_in_place(&*disk, &peers.node.geometry, &it.1));
+        let mut torn = Vec::new();
+        for (&(slot, _), counts) in sectors.iter().zip(try_join_all(read).await?) {
+            match counts {
+                Some(counts) => _ = found.insert(slot, counts),
+                None => torn.push(slot),
+            }
+        }
+        if torn.is_empty() {
+            break;
+        }
+        // A node that died while it wrote its slot in place leaves it so until the replay.
+        if reads >= READS_MAX
+            && !peers.node.member.slots_in_use().iter().any(|it| torn.contains(it))
+        {
+            tracing::error!(?torn, "quotas leave out damaged slots; run `glockworks fsck`");
+            break;
+        }
+        sleep(REREAD_PAUSE).await;
+    }
+    Ok(found)
+}
