@@ -13,6 +13,7 @@ use serde_json::json;
 
 use crate::inspect::text::table;
 use crate::size::Size;
+use crate::wording::user_name;
 
 const POLL: Duration = Duration::from_millis(100);
 const QUIET_FOR: Duration = Duration::from_secs(2);
@@ -193,10 +194,7 @@ fn show(standings: &[Standing], format: &Format) {
         return println!("No quota. `glockworks quota set` makes one.");
     }
     let row = |it: &Standing| {
-        let name = it.account.user().map_or(path(it), |user| {
-            let known = User::from_uid(user.into()).ok().flatten();
-            format!("user {}", known.map_or(user.to_string(), |it| it.name))
-        });
+        let name = it.account.user().map_or(path(it), |user| format!("user {}", user_name(user)));
         let size = |blocks| bytes(blocks).map_or("none".into(), |it| HumanBytes(it).to_string());
         let files = |files| count(files).map_or("none".into(), |it| HumanCount(it).to_string());
         let (used, limit) = (it.used, it.limit);

@@ -11,3 +11,9 @@ pub fn some_of(items: impl IntoIterator<Item: Display>) -> String {
         more => format!("{} and {more} more", first.join(", ")),
     }
 }
+
+/// As this machine knows the user, or else the number.
+pub fn user_name(user: u32) -> String {
+    let known = nix::unistd::User::from_uid(user.into()).ok().flatten();
+    known.map_or(user.to_string(), |it| it.name)
+}

@@ -16,6 +16,7 @@ mod geometry;
 mod group;
 mod group_map;
 mod grow;
+mod in_place;
 mod inode;
 mod items;
 pub mod journal;
@@ -39,6 +40,7 @@ pub use geometry::{BLOCK_BYTES, CLUSTER_AREA, Geometry, Layout, LayoutError};
 pub use group::{GroupHeader, Run};
 pub use group_map::GroupMap;
 pub use grow::{Growth, OldGroups, grow};
+pub use in_place::{InPlace, Lack};
 pub use inode::{FileType, Inode, Time};
 pub use items::inode_lists::{InodeList, ORPHANS, PENDING_INODES};
 pub use items::{

@@ -4,15 +4,15 @@
 
 use std::collections::BTreeMap;
 
-use glockworks_disk::{Disk, DiskError};
+use bytes::Bytes;
+use glockworks_disk::Disk;
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 use zerocopy::little_endian::I64;
 
 use super::ItemKind;
 use crate::block::{Check, require, view};
-use crate::fsck::{Met, Overlay, Reader};
-use crate::{Blocks, BlocksMut, Geometry, Inode, Tree};
+use crate::{Blocks, BlocksMut, Geometry, InPlace, Inode, Tree, VolumeError};
 
 /// A user's number, or the id of a tree's top directory, which is greater than any of those.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -141,20 +141,15 @@ pub fn add<B: BlocksMut>(
     slot.put(blocks, key, stored.as_bytes())
 }
 
-/// Takes a slot's verified sector, and no lock. `None` if its tree is half written, or damaged.
+/// Takes the slot's sector, and no lock. A tree that is half written looks damaged.
 pub async fn read_in_place(
     disk: &dyn Disk,
     geometry: &Geometry,
-    sector: &[u8],
-) -> Result<Option<Counts>, DiskError> {
-    let (mut counts, mut is_whole) = (Counts::new(), true);
-    let mut meet = |met: Met<'_>| match met {
-        Met::Item(key, value) if ItemKind::of(key) == Some(ItemKind::Count) => {
-            counts.push(decode(key.number, value));
-        }
-        Met::Item(..) | Met::Node(_) | Met::Miscounted(_) => {}
-        Met::BadNode(..) | Met::OtherCopy(_) => is_whole = false,
-    };
-    Reader { disk, geometry, overlay: &Overlay::default() }.walk(sector, &mut meet).await?;
-    Ok(is_whole.then_some(counts))
+    slot: u32,
+    sector: Bytes,
+) -> Result<Counts, VolumeError> {
+    let (tree, mut blocks) =
+        (geometry.tree(geometry.slot_inode(slot)), InPlace::new(disk, geometry));
+    blocks.add(tree.root(), sector)?;
+    blocks.run(|at| list(at, tree, Account(0))).await
 }

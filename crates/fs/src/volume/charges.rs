@@ -81,22 +81,6 @@ impl Limits {
     pub(crate) fn allowance(&self, budget: Budget) -> Rc<Allowance> {
         Rc::clone(self.allowances.borrow_mut().entry(budget).or_default())
     }
-
-    /// The account, and for a tree all those around it. The root is around every other.
-    pub(crate) fn outward(&self, table: &Table, from: Account) -> impl Iterator<Item = Account> {
-        let next = |inner: &Account| {
-            let within = || table.quotas.get(inner).and_then(|it| it.within).unwrap_or(self.root);
-            (inner.user().is_none() && *inner != self.root).then(within)
-        };
-        // A damaged table could lead in a circle.
-        std::iter::successors(Some(from), next).take(table.quotas.len() + 2)
-    }
-
-    /// What `counts` have for an account, and for all the trees within it.
-    pub(crate) fn total(&self, table: &Table, counts: &[(Account, Amount)], of: Account) -> Amount {
-        let inside = counts.iter().filter(|it| self.outward(table, it.0).any(|outer| outer == of));
-        inside.map(|&(_, amount)| amount).sum()
-    }
 }
 
 /// Those of this slot's counts that may bear on an account.
@@ -109,7 +93,7 @@ pub(crate) fn counts_for(at: &mut Transaction, account: Account) -> Step<counts:
 
 pub(crate) fn spent(at: &mut Transaction, table: &Table, (account, measure): Budget) -> Step<i64> {
     let counts = counts_for(at, account)?;
-    Ok(measure.of(at.space.limits.total(table, &counts, account)))
+    Ok(measure.of(table.total(at.space.limits.root, &counts, account)))
 }
 
 pub(crate) fn move_to_tree(
@@ -160,7 +144,7 @@ pub(super) fn enter(
     if !may_be_refused {
         return Ok(());
     }
-    let spread = |(inner, amount)| limits.outward(&table, inner).map(move |it| (it, amount));
+    let spread = |(inner, amount)| table.outward(limits.root, inner).map(move |it| (it, amount));
     for (account, growth) in net(differences().flat_map(spread)) {
         let Some(quota) = table.quotas.get(&account) else { continue };
         for measure in [Measure::Blocks, Measure::Files] {

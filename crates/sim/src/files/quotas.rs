@@ -112,9 +112,9 @@ async fn check_only_counts_stay(simulation: &Simulation, empty: Usage) {
     }
     let (report, disk) = (simulation.stop().await, simulation.farm.plan.medium.open());
     let (geometry, mut kept) = (read_geometry(&*disk).await.expect("fsck has read it"), 0);
-    for address in geometry.slot_table().step_by(geometry.sector_bytes()) {
+    for (slot, address) in (0..).zip(geometry.slot_table().step_by(geometry.sector_bytes())) {
         let sector = disk.read(address, geometry.sector_bytes()).await.expect("fsck has read it");
-        let counts = read_in_place(&*disk, &geometry, &sector).await.ok().flatten();
+        let counts = read_in_place(&*disk, &geometry, slot, sector.clone()).await;
         if counts.expect("fsck has read them").len() >= FEWEST_COUNTS_IN_A_BLOCK {
             kept += Inode::view(&sector).blocks.get();
         }

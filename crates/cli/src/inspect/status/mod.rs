@@ -1,5 +1,6 @@
 //! `status`: every process, the shards, the space, and whether anything needs attention.
 
+mod holdings;
 mod processes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use glockworks_runtime::{block_on, timeout};
 use indicatif::{HumanBytes, HumanCount};
 use serde::Serialize;
 
+use self::holdings::Holding;
 use self::processes::{Process, State};
 use super::asking::Asker;
 use super::stalls::noting_stalls;
@@ -73,6 +75,8 @@ struct Status {
     absent: Vec<String>,
     shortfalls: Vec<Shortfall>,
     space: Option<Space>,
+    /// The largest trees that have quotas, and then the largest users within such trees.
+    largest: Vec<Holding>,
     /// Of the store's own disk, which may fill before the volume does. Less the journals' room.
     headroom: Option<Headroom>,
     /// If the disk is Ceph's, and it answers.
@@ -156,6 +160,7 @@ async fn gather(config: &Config) -> Result<Status> {
         Process::new(format!("etcd-{index}"), address, state)
     });
     let (mut space, mut headroom, mut build) = (None, None, None);
+    let mut with_quotas = None;
     let store = ask(async {
         let disk = wiring.reach_disk().await?;
         glockworks_format::check_cluster(&*disk, config.cluster_id).await?;
@@ -163,6 +168,7 @@ async fn gather(config: &Config) -> Result<Status> {
         space = glockworks_fs::read_usage(&*disk).await.ok().map(Space::from);
         headroom = disk.headroom(0).await.ok().flatten().zip(Some(volume));
         build = wiring.build_of_store().await?;
+        with_quotas = volume.features().has_quotas().then_some(disk);
         Ok(format!("a volume of {}", HumanBytes(volume.volume_bytes())))
     });
     let summaries = async {
@@ -172,6 +178,10 @@ async fn gather(config: &Config) -> Result<Status> {
     let ceph = async { timeout(PATIENCE, config.ceph_client()?.review()).await.ok()?.ok() };
     let (store, ceph, etcd, survey, asked) =
         join5(store, ceph, join_all(etcd), wiring.survey(0), summaries).await;
+    let largest = match with_quotas {
+        Some(disk) => timeout(PATIENCE, holdings::largest(&*disk)).await.unwrap_or_default(),
+        None => Vec::new(),
+    };
     let mut survey = survey?;
     let misfit = asked.as_ref().err().filter(|it| it.is::<Misfit>()).map(ToString::to_string);
     let misfit = match &survey.store_error {
@@ -213,6 +223,7 @@ async fn gather(config: &Config) -> Result<Status> {
         obstacles: survey.view.iter().flat_map(|view| obstacles(view, &summaries)).collect(),
         shortfalls: asked.iter().flat_map(|view| shortfalls(view, &summaries)).collect(),
         space,
+        largest,
         headroom,
         ceph,
     })
@@ -346,7 +357,15 @@ impl Status {
             let used =
                 percent_used(free_bytes, total_bytes).max(percent_used(free_inodes, total_inodes));
             if used >= NEARLY_FULL_PERCENT {
-                problems.push(format!("The volume is {used}% full; delete something, or grow it"));
+                // Quotas may cover only a little of it.
+                let is_much = |it: &&Holding| it.bytes >= (total_bytes - free_bytes) / 10;
+                let blame = match self.largest.iter().find(is_much) {
+                    Some(largest) => largest.to_string(),
+                    None => "`glockworks scan` shows what takes the room".into(),
+                };
+                problems.push(format!(
+                    "The volume is {used}% full; delete something, or grow it: {blame}"
+                ));
             }
         }
         let wanted_bytes = self.space.map_or(u64::MAX, |space| space.free_bytes);
@@ -413,6 +432,7 @@ impl Status {
             let percent = percent_used(free_bytes, total_bytes);
             println!("Space    {used} of {total} used ({percent}%); {files} of {room} files");
         }
+        self.largest.iter().for_each(|holding| println!("Quotas   {holding}"));
         if let Some(Headroom { free_bytes, stored_bytes, .. }) = self.headroom {
             let (stored, free) = (HumanBytes(stored_bytes), HumanBytes(free_bytes));
             match self.ceph {

@@ -4,6 +4,7 @@
 //! then, in case its author has died in between.
 
 mod report;
+mod room;
 mod walk;
 
 use std::rc::Rc;
@@ -195,7 +196,10 @@ impl Quotas {
         });
         let (table, output) = edited.await?;
         self.locks.upper.refresh_attributes(self.root());
-        self.adopt_once_durable(table).await.map(|_| output)
+        self.adopt_once_durable(table).await?;
+        // `glockworks status` reads the table in place.
+        self.node.storage.publish(Owner::Inode(self.root()));
+        Ok(output)
     }
 
     /// For work that has no caller to give up on it.

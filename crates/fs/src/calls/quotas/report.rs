@@ -15,6 +15,7 @@ use crate::interface::{Error, InodeId};
 use crate::peers::allowances::{Recount, gather_counts};
 use crate::quotas::{Standing, Subject};
 use crate::setback::{Attempt, Setback};
+use crate::volume::Owner;
 
 /// More than a [`Standing`] takes without its path.
 const STANDING_BYTES: usize = 64;
@@ -47,7 +48,7 @@ impl Quotas {
                     }
                     file => file.quota_tree,
                 };
-                let trees = inner.into_iter().flat_map(|it| limits.outward(&table, it));
+                let trees = inner.into_iter().flat_map(|it| table.outward(limits.root, it));
                 trees.filter(|&it| has_quota(it)).collect()
             }
         };
@@ -76,7 +77,7 @@ impl Quotas {
             standings.push(Standing {
                 account,
                 path,
-                used: limits.total(&table, &counts, account),
+                used: table.total(limits.root, &counts, account),
                 limit: table.quotas.get(&account).copied().unwrap_or_default().limit,
                 is_subjects_own: has_quota(account)
                     && (account.0 == inode.0 || matches!(subject, Subject::User(_))),
@@ -104,6 +105,11 @@ impl Quotas {
                 Ok(_) | Err(Setback::Failed(Error::Stale)) => return Err(Setback::Changed),
                 Err(setback) => return Err(setback),
             };
+            // `glockworks status` looks for the same path in place.
+            [directory, parent]
+                .map(Owner::Inode)
+                .into_iter()
+                .for_each(|it| self.node.storage.publish(it));
             let mut position = 0;
             while !names.contains_key(&(parent, directory)) {
                 let held = self.locks.lock(parent, Mode::Shared).await?;

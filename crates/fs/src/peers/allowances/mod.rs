@@ -22,8 +22,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
 use self::book::{Book, Verdict};
-use self::recount::AtRest;
-pub(crate) use self::recount::{Recount, gather_counts, report_counts};
+use self::recount::{AtRest, Recent};
+pub(crate) use self::recount::{Recount, gather_counts, recent_counts, report_counts};
 use super::Peers;
 use super::messages::Message;
 use crate::interface::Error;
@@ -41,6 +41,7 @@ const ANSWER_PATIENCE: Duration = Duration::from_secs(8);
 pub(crate) struct Treasury {
     desks: RefCell<BTreeMap<Budget, Rc<Mutex<Desk>>>>,
     at_rest: Mutex<AtRest>,
+    recent: Mutex<Recent>,
 }
 
 #[derive(Default)]
@@ -179,7 +180,7 @@ pub(crate) async fn serve_draw(peers: &Rc<Peers>, from: Incarnation, draw: Draw)
         *desk = Desk::default();
         let round = (view.epoch, peers.node.next_number());
         let slots = gather_counts(peers, &view, Recount::Recall(draw.budget, round)).await?;
-        let total = |counts: &[_]| measure.of(limits.total(&table, counts, account));
+        let total = |counts: &[_]| measure.of(table.total(limits.root, counts, account));
         let book = Book::new(slots.iter().map(|(&slot, counts)| (slot, total(counts))).collect());
         let not_before = now() + PAUSE_FOR_EACH_NODE * nodes as u32;
         *desk = Desk { book, round, version: table.version, not_before };

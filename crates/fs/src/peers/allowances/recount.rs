@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use bytes::Bytes;
+use futures::future::join_all;
 use glockworks_cluster::View;
-use glockworks_format::Inode;
-use glockworks_format::counts::{self, Account, Counts};
-use glockworks_runtime::{sleep, timeout};
+use glockworks_format::counts::{self, Account, Counts, Totals};
+use glockworks_format::{Inode, VolumeError};
+use glockworks_runtime::{Instant, now, sleep, timeout};
 use serde::{Deserialize, Serialize};
 
 use super::mounts;
@@ -18,6 +19,7 @@ use crate::setback::Attempt;
 use crate::volume::charges::{Budget, Round, counts_for};
 
 const PATIENCE: Duration = Duration::from_secs(1);
+const FRESH_FOR: Duration = Duration::from_millis(500);
 const REREAD_PAUSE: Duration = Duration::from_millis(100);
 /// A vacant slot that is half written so many times in a row is damaged.
 const READS_MAX: u32 = 10;
@@ -34,6 +36,25 @@ pub(crate) enum Recount {
 pub(super) struct AtRest {
     epoch: Option<u64>,
     slots: BTreeMap<u32, Counts>,
+}
+
+/// The sum of the other slots, and when they were read.
+#[derive(Default)]
+pub(super) struct Recent(Option<(Instant, Totals)>);
+
+/// The sum over all slots. It asks no node, and so lacks what the others have done in their last seconds.
+pub(crate) async fn recent_counts(peers: &Rc<Peers>) -> Attempt<Counts> {
+    let Recent(recent) = &mut *peers.treasury.recent.lock().await;
+    let mut totals = match recent {
+        Some((read_at, totals)) if read_at.elapsed() < FRESH_FOR => totals.clone(),
+        _ => {
+            let (read_at, mut totals) = (now(), Totals::default());
+            totals.add(read_slots(peers, |_| true).await?.into_values().flatten());
+            recent.insert((read_at, totals)).1.clone()
+        }
+    };
+    totals.add(report_counts(peers, Recount::Everything).await?);
+    Ok(Vec::from_iter(totals.0))
 }
 
 pub(crate) async fn report_counts(peers: &Rc<Peers>, recount: Recount) -> Attempt<Counts> {
@@ -86,17 +107,19 @@ async fn read_slots(
             .node
             .survey_slots(|slot, sector| {
                 if is_wanted(slot) && !found.contains_key(&slot) && !Inode::has_empty_tree(sector) {
-                    sectors.push((slot, sector.to_vec()));
+                    sectors.push((slot, Bytes::copy_from_slice(sector)));
                 }
             })
             .await?;
-        let read =
-            sectors.iter().map(|it| counts::read_in_place(&*disk, &peers.node.geometry, &it.1));
+        let read = sectors
+            .iter()
+            .map(|it| counts::read_in_place(&*disk, &peers.node.geometry, it.0, it.1.clone()));
         let mut torn = Vec::new();
-        for (&(slot, _), counts) in sectors.iter().zip(try_join_all(read).await?) {
+        for (&(slot, _), counts) in sectors.iter().zip(join_all(read).await) {
             match counts {
-                Some(counts) => _ = found.insert(slot, counts),
-                None => torn.push(slot),
+                Ok(counts) => _ = found.insert(slot, counts),
+                Err(VolumeError::Disk(error)) => return Err(error.into()),
+                Err(_) => torn.push(slot),
             }
         }
         if torn.is_empty() {

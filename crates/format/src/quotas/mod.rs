@@ -1,11 +1,14 @@
 //! The table of a volume's quotas, which is a hidden extended attribute of its root.
 
+mod largest;
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::U64;
 use zerocopy::{FromBytes, IntoBytes};
 
+pub use self::largest::{Holding, largest};
 use crate::Geometry;
 use crate::counts::{Account, Amount};
 
@@ -19,6 +22,12 @@ pub struct Quota {
     pub limit: Amount,
     /// For a tree, the next one around it, towards whose limit it counts too.
     pub within: Option<Account>,
+}
+
+impl Quota {
+    pub fn has_a_limit(&self) -> bool {
+        self.limit != Self::default().limit
+    }
 }
 
 impl Default for Quota {
@@ -73,6 +82,22 @@ impl Table {
         let around = self.quotas.values().filter_map(|quota| quota.within);
         let mut trees = self.trees().chain(around).chain(self.walk.map(|walk| walk.top));
         self.quotas.len() <= QUOTAS_MAX && trees.all(|it| geometry.group_of_inode(it.0).is_some())
+    }
+
+    /// The account, and for a tree all those around it. The `root` is around every other.
+    pub fn outward(&self, root: Account, from: Account) -> impl Iterator<Item = Account> {
+        let next = move |inner: &Account| {
+            let within = || self.quotas.get(inner).and_then(|it| it.within).unwrap_or(root);
+            (inner.user().is_none() && *inner != root).then(within)
+        };
+        // A damaged table could lead in a circle.
+        std::iter::successors(Some(from), next).take(self.quotas.len() + 2)
+    }
+
+    /// What `counts` have for an account, and for all the trees within it.
+    pub fn total(&self, root: Account, counts: &[(Account, Amount)], of: Account) -> Amount {
+        let inside = counts.iter().filter(|it| self.outward(root, it.0).any(|outer| outer == of));
+        inside.map(|&(_, amount)| amount).sum()
     }
 
     pub fn trees(&self) -> impl Iterator<Item = Account> {
