@@ -5,6 +5,7 @@ use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::path::Path;
 
+use nix::sys::statvfs::statvfs;
 use serde_json::json;
 
 use crate::farm::{Farm, Job, eventually, glockworks, seconds, shell};
@@ -49,6 +50,7 @@ fn a_shows_limit_holds_on_every_node_through_a_crash_and_a_restart() {
     #[expect(unsafe_code, reason = "mapping a file")]
     // SAFETY: nothing else uses the file.
     let mut mapping = unsafe { memmap2::MmapMut::map_mut(&frame) }.unwrap();
+    assert!(mapping.iter().all(|&byte| byte == 0), "a full quota does not stop a reader");
     mapping.fill(3);
     assert_over(mapping.flush());
     drop((mapping, frame));
@@ -116,5 +118,43 @@ fn a_user_is_limited_everywhere_and_bad_orders_change_nothing() {
     }
     assert_eq!(quota("list --json", &root).json(), before);
     assert_eq!(before["quotas"].as_array().unwrap().len(), 2);
+    farm.stop_and_check();
+}
+
+/// Megabytes in all and free, and then files.
+fn df(path: &Path) -> [u64; 4] {
+    let it = statvfs(path).unwrap();
+    [it.blocks() / 256, it.blocks_available() / 256, it.files(), it.files_available()]
+}
+
+#[test]
+// needs: kind=waits cores=2 seconds=10
+fn df_and_status_show_a_quota_and_a_mapping_that_reads_takes_none_of_it() {
+    let farm = Farm::start("--nodes 2 --size 4G");
+    let show = |node, inside: &str| farm.on(node, &format!("shows/comet/{inside}"));
+    fs::create_dir_all(show(0, "shot")).unwrap();
+    quota("set --bytes 8M --files 100", &show(0, "")).succeeds();
+    quota("set", &show(0, "shot")).succeeds();
+    let frame = File::create_new(show(1, "shot/frame")).unwrap();
+    frame.set_len(64 * MEGABYTE as u64).unwrap();
+    #[expect(unsafe_code, reason = "mapping a file")]
+    // SAFETY: nothing else uses the file.
+    let mapping = unsafe { memmap2::MmapMut::map_mut(&frame) }.unwrap();
+    assert!(mapping.iter().all(|&byte| byte == 0));
+    mapping.flush().unwrap();
+
+    fs::write(show(0, "shot/plate"), vec![1; 11 * MEGABYTE / 2]).unwrap();
+    assert_eq!(quota("get --json", &show(1, "shot")).json()["quotas"][0]["files"], 3);
+    for path in [show(0, "shot"), show(1, "shot/plate")] {
+        eventually("df shows the quota", seconds(20), || df(&path) == [8, 2, 100, 96]);
+    }
+    assert!(df(&farm.on(1, "shows"))[0] > 1000);
+    let names_the_show = || {
+        let (_, status) = farm.run("status").ends();
+        status.contains("/shows/comet has 5.50 MiB of 8.00 MiB in 4 of 100 files")
+            && status.contains("user root has 5.50 MiB in 4 files")
+    };
+    eventually("status says who has the most", seconds(20), names_the_show);
+    drop((mapping, frame));
     farm.stop_and_check();
 }

@@ -170,6 +170,23 @@ fn a_volume_of_release_0_6_is_whole_before_and_after_it_gains_features_while_mou
 
 #[test]
 // needs: kind=waits
+fn a_full_volume_of_release_0_6_takes_a_quota_only_once_the_level_is_raised() {
+    let farm = unpack("16e49e38-full");
+    start_at_the_old_level(&farm).succeeds();
+    let quota = |words: &str| Job::start(crate::farm::glockworks(words).arg(farm.on(0, "show")));
+    assert!(quota("quota set --bytes 1T").fails().contains("glockworks raise-level"));
+    assert!(quota("quota get").succeeds().contains("No quota"));
+    farm.run("raise-level").succeeds();
+    quota("quota set --bytes 1T").succeeds();
+    let inodes = Job::start(Command::new("du").args(["-s", "--inodes"]).arg(farm.on(1, "show")));
+    let counted = quota("quota get --json").json()["quotas"][0]["files"].to_string();
+    assert_eq!(inodes.succeeds().split_whitespace().next(), Some(&*counted));
+    assert_lists_as_it_did(&farm, &farm.on(1, ""));
+    farm.stop_and_check();
+}
+
+#[test]
+// needs: kind=waits
 fn a_volume_without_lists_is_not_mounted_beside_older_nodes_and_an_upgrade_gives_it_them() {
     let farm = unpack("16e49e38-listless");
     let refusal = start_at_the_old_level(&farm).fails();

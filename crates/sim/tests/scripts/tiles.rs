@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use glockworks_cluster::{Kind, LockId};
 use glockworks_fs::interface::PAGE_BYTES as PAGE;
+use glockworks_fs::quotas::{Change, Subject};
 use glockworks_sim::files::races::{Actor, Stage};
 use glockworks_sim::files::{Simulation, Upper};
 use glockworks_sim::kernel::{Answer, Call, Temper};
@@ -79,6 +80,16 @@ impl Frame {
     async fn used_bytes(&self) -> u64 {
         seconds(15).await;
         self.free_at_first - self.stage.simulation.usage().await.free_bytes
+    }
+
+    async fn limit_pages(&self, limit: i64) {
+        let (change, root) =
+            (Change::Set { blocks: Some(limit), files: None }, self.stage.simulation.root());
+        self.stage.mount(0).change_quota(root, Subject::Tree, change).await;
+    }
+
+    async fn charged_pages(&self, node: usize) -> u64 {
+        self.stage.mount(node).check_count(self.stage.simulation.root()).await.blocks as u64
     }
 
     /// The host, and then the others.
@@ -230,5 +241,75 @@ fn painters_outlast_their_hosts_crash_at_any_moment() {
             assert_eq!(frame.does(&collector, Call::Read(offset)).await, Answer::Number(offset));
         }
         frame.does(&collector, Call::Close).await;
+    });
+}
+
+#[test]
+fn mappers_that_only_read_take_nothing_of_a_quota_and_their_stores_stop_at_it() {
+    play(4, async |frame, _| {
+        const LIMIT: u64 = 20;
+        frame.limit_pages(LIMIT as i64).await;
+        let mappers = [frame.map(0).await, frame.map(1).await, frame.map(2).await];
+        let pages = (STRETCH..STRETCHES * STRETCH).step_by(16 * PAGE as usize);
+        for (mapper, offset) in mappers.iter().cycle().zip(pages.clone()) {
+            assert_eq!(frame.does(mapper, Call::Load(offset)).await, Answer::Number(0));
+        }
+        assert!(frame.charged_pages(0).await * PAGE <= OVERHEAD);
+
+        let mut stored = Vec::new();
+        for (mapper, offset) in mappers.iter().cycle().zip(pages.clone()) {
+            frame.does(mapper, Call::Store(offset, offset)).await;
+            match frame.stage.call(mapper, Call::Sync).await {
+                Ok(_) => stored.push(offset),
+                Err(errno) => assert!([Errno::EDQUOT, Errno::ENOSPC].contains(&errno), "{errno}"),
+            }
+        }
+        assert!((LIMIT - OVERHEAD / PAGE..LIMIT).contains(&(stored.len() as u64)), "{stored:?}");
+        for offset in pages {
+            let word = if stored.contains(&offset) { offset } else { 0 };
+            assert_eq!(frame.does(&mappers[0], Call::Load(offset)).await, Answer::Number(word));
+        }
+        for mapper in &mappers {
+            let _may_tell_of_the_loss = frame.stage.call(mapper, Call::Close).await;
+        }
+    });
+}
+
+#[test]
+fn a_crash_under_mappers_leaves_a_quota_charged_for_the_stores_alone() {
+    play(6, async |frame, seed| {
+        frame.limit_pages(1000).await;
+        let mut painters = Vec::new();
+        for (node, stretch) in (0..3).zip(1..) {
+            painters.push(frame.paint(node, stretch * STRETCH + 40 * PAGE).await);
+        }
+        frame.does(&painters[0], Call::Sync).await;
+        let [host, painter, survivor] = frame.roles();
+        frame.crash([&[host][..], &[painter], &[host, painter]][seed as usize % 3]).await;
+        let _may_tell_of_the_death = frame.stage.call(&painters[survivor], Call::Close).await;
+        assert!((3..=3 + OVERHEAD / PAGE).contains(&frame.charged_pages(survivor).await));
+        let other = [painter, host].get(seed as usize % 3).map(|&node| &painters[node]);
+        if let Some(other) = other {
+            let _may_tell_of_the_death = frame.stage.call(other, Call::Close).await;
+        }
+    });
+}
+
+#[test]
+fn a_store_to_what_fallocate_has_set_aside_is_not_refused_by_a_quota() {
+    play(4, async |frame, seed| {
+        let (painter, is_counted_first) = (frame.map(0).await, seed % 2 == 0);
+        if is_counted_first {
+            frame.limit_pages(1000).await;
+        }
+        frame.does(&painter, Call::Allocate(0, STRETCH, 4 * PAGE)).await;
+        frame.limit_pages(if is_counted_first { 1000 } else { 0 }).await;
+        frame.does(&painter, Call::Load(3 * STRETCH)).await;
+        frame.limit_pages(0).await;
+        frame.does(&painter, Call::Load(2 * STRETCH)).await;
+        frame.does(&painter, Call::Store(STRETCH, 7)).await;
+        frame.does(&painter, Call::Sync).await;
+        assert_eq!(frame.does(&painter, Call::Read(STRETCH)).await, Answer::Number(7));
+        frame.does(&painter, Call::Close).await;
     });
 }
