@@ -2,7 +2,7 @@
 //!
 //! Its id is its sector's number under a generation, so no table is needed to find it.
 
-use std::num::NonZeroU64;
+use std::num::{NonZeroU32, NonZeroU64};
 
 use zerocopy::little_endian::{I64, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
@@ -92,7 +92,7 @@ pub struct Inode {
     /// **Kept by [`crate::Tree`].**
     pub blocks: U64,
     /// Names in a directory, without `.` and `..`. **Kept by [`crate::directory`].**
-    /// Any other inode keeps this field, and a directory its `size`, for [`Self::quota_tree`].
+    /// Any other inode keeps this field, and a directory its `size`, for a quota's tag and more flags.
     pub entries: U64,
     /// For a directory, two more than its subdirectories, or none once it is removed.
     /// Names among the [`crate::unsure_links`] are not counted.
@@ -130,9 +130,11 @@ impl Inode {
     pub const HAS_EVERY_NAME: u32 = 64;
     /// A flag: the file was made without a name and has never had one, so it may still be given one.
     pub const NEVER_NAMED: u32 = 128;
-    /// In a regular file's `device`: see [`Self::note_room_kept`] and [`Self::lent_blocks`].
-    const KEEPS_ROOM: u32 = 1 << 30;
-    const LENT_BLOCKS: u32 = Self::KEEPS_ROOM - 1;
+    /// The parts of [`Self::extras`].
+    const UNUSED_EXTRAS: u64 = 0x7;
+    const KEEPS_ROOM: u64 = 0x8;
+    const LENT_BLOCKS: u64 = 0xffff_fff0;
+    const TAG: u64 = !0xffff_ffff;
     /// The bits of `flags` from here up are the inode's [`Lists`].
     const LISTS_SHIFT: u32 = u32::BITS - Lists::BITS;
 
@@ -222,39 +224,50 @@ impl Inode {
         }
     }
 
-    /// The size of anything but a directory, which has its quota's tree in that field.
+    /// The size of anything but a directory, which has its extras in that field.
     pub fn bytes(&self) -> u64 {
         if self.file_type() == Some(FileType::Directory) { 0 } else { self.size.get() }
     }
 
-    /// The entries of a directory. Any other inode has its quota's tree in that field.
+    /// The entries of a directory. Any other inode has its extras in that field.
     pub fn names(&self) -> u64 {
         if self.file_type() == Some(FileType::Directory) { self.entries.get() } else { 0 }
     }
 
-    pub(crate) fn has_stray_entries(&self) -> bool {
-        self.entries != self.names() && self.quota_tree().is_none()
-    }
-
-    /// Only a device has one. A regular file or a directory has more flags in that field.
-    pub fn device_number(&self) -> u32 {
-        if self.has_more_flags() { 0 } else { self.device.get() }
-    }
-
-    pub fn set_device_number(&mut self, number: u32) {
-        if !self.has_more_flags() {
-            self.device.set(number);
+    /// What a directory has in its `size`, and any other inode in its `entries`.
+    fn extras(&self) -> u64 {
+        match self.file_type() {
+            Some(FileType::Directory) => self.size.get(),
+            Some(_) => self.entries.get(),
+            None => 0,
         }
     }
 
-    fn has_more_flags(&self) -> bool {
-        matches!(self.file_type(), Some(FileType::Regular | FileType::Directory))
+    /// Replaces the bits of `mask`.
+    fn set_extras(&mut self, mask: u64, bits: u64) {
+        let extras = self.extras() & !mask | bits;
+        match self.file_type() {
+            Some(FileType::Directory) => self.size.set(extras),
+            _ => self.entries.set(extras),
+        }
+    }
+
+    pub(crate) fn has_stray_extras(&self) -> bool {
+        self.extras() & Self::UNUSED_EXTRAS != 0
+    }
+
+    pub(crate) fn clear_stray_extras(&mut self) {
+        self.set_extras(Self::UNUSED_EXTRAS, 0);
     }
 
     /// The blocks that are lent to a mapping's holes, and so not charged to its quota yet. It may be
     /// less than the truth, and is kept only while the file is in a quota's tree.
     pub fn lent_blocks(&self) -> u64 {
-        if self.has_more_flags() { (self.device.get() & Self::LENT_BLOCKS).into() } else { 0 }
+        (self.extras() & Self::LENT_BLOCKS) >> Self::LENT_BLOCKS.trailing_zeros()
+    }
+
+    fn set_lent_blocks(&mut self, count: u64) {
+        self.set_extras(Self::LENT_BLOCKS, count << Self::LENT_BLOCKS.trailing_zeros());
     }
 
     pub fn charged_blocks(&self) -> u64 {
@@ -263,43 +276,36 @@ impl Inode {
 
     /// Returns false if the loan must be charged like any other blocks.
     pub fn add_lent_blocks(&mut self, count: u64) -> bool {
+        let sum = self.lent_blocks() + count;
         let is_free = self.quota_tree().is_some()
-            && self.device.get() & Self::KEEPS_ROOM == 0
-            && self.lent_blocks() + count <= Self::LENT_BLOCKS.into();
+            && self.extras() & Self::KEEPS_ROOM == 0
+            && sum < 1 << Self::LENT_BLOCKS.count_ones();
         if is_free {
-            self.device += count as u32;
+            self.set_lent_blocks(sum);
         }
         is_free
     }
 
     pub fn remove_lent_blocks(&mut self, count: u64) {
-        self.device -= count.min(self.lent_blocks()) as u32;
+        self.set_lent_blocks(self.lent_blocks().saturating_sub(count));
     }
 
     /// For a regular file with blocks that `fallocate` has set aside. Nothing tells those from lent
     /// ones, and writing to them must not be refused, so all of its blocks are charged from now on.
     pub fn note_room_kept(&mut self) {
         if self.quota_tree().is_some() {
-            self.device.set(self.device.get() & !Self::LENT_BLOCKS | Self::KEEPS_ROOM);
+            self.set_extras(Self::LENT_BLOCKS, Self::KEEPS_ROOM);
         }
     }
 
     /// The innermost tree with a quota that a live inode is counted in.
     pub fn quota_tree(&self) -> Option<Account> {
-        let top = match self.file_type()? {
-            FileType::Directory => self.size.get(),
-            _ => self.entries.get(),
-        };
-        Some(Account(top)).filter(|&tree| tree >= Account::LEAST_TREE)
+        NonZeroU32::new((self.extras() >> Self::TAG.trailing_zeros()) as u32).map(Account::of_tag)
     }
 
     pub fn set_quota_tree(&mut self, tree: Option<Account>) {
-        let top = tree.map_or(0, |tree| tree.0);
-        self.remove_lent_blocks(u64::MAX);
-        match self.file_type() {
-            Some(FileType::Directory) => self.size.set(top),
-            _ => self.entries.set(top),
-        }
+        let tag = tree.map_or(0, |tree| tree.0 << Self::TAG.trailing_zeros());
+        self.set_extras(Self::TAG | Self::LENT_BLOCKS | Self::KEEPS_ROOM, tag);
     }
 
     /// Makes `sector` an unsealed inode with an empty tree, and zeros in all other fields.

@@ -186,7 +186,7 @@ impl Tally<'_, '_> {
         ListKind::BOTH.into_iter().for_each(|kind| self.check_list(kind));
         let (counted, owned) = (self.inode.blocks.get(), self.data_blocks.saturating_add(nodes));
         self.require(counted == owned, format_args!("counts {counted} blocks but has {owned}"));
-        self.require(!self.inode.has_stray_entries(), "counts entries, but can have none");
+        self.require(!self.inode.has_stray_extras(), "has flags that mean nothing");
         let (size, inline) = (self.inode.size.get(), self.inline_bytes);
         let is_link = self.inode.file_type() == Some(FileType::SymbolicLink);
         self.require(

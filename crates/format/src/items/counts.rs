@@ -3,6 +3,7 @@
 //! An item's key is the [`Account`]. Summed over all slots, the items equal the [`Charge`]s of all inodes.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 
 use bytes::Bytes;
 use glockworks_disk::Disk;
@@ -14,12 +15,18 @@ use super::ItemKind;
 use crate::block::{Check, require, view};
 use crate::{Blocks, BlocksMut, Geometry, InPlace, Inode, Tree, VolumeError};
 
-/// A user's number, or the id of a tree's top directory, which is greater than any of those.
+/// A user's number, or a tree's tag with a one above it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Account(pub u64);
 
 impl Account {
     pub const LEAST_TREE: Self = Self(1 << u32::BITS);
+    /// The tree of the volume's root, which is around every other.
+    pub const ROOT: Self = Self::of_tag(NonZeroU32::MIN);
+
+    pub const fn of_tag(tag: NonZeroU32) -> Self {
+        Self(Self::LEAST_TREE.0 + tag.get() as u64)
+    }
 
     pub fn of_user(user: u32) -> Self {
         Self(user.into())

@@ -28,8 +28,8 @@ pub async fn largest(disk: &dyn Disk, most: usize) -> Result<Vec<Holding>, Volum
     if !geometry.features().has_quotas() {
         return Ok(Vec::new());
     }
-    let (root, mut blocks) = (Account(geometry.root_inode()), InPlace::new(disk, geometry));
-    let stored = blocks.run(|at| extended_attributes::get(at, geometry.tree(root.0), TABLE_NAME));
+    let (root, mut blocks) = (geometry.root_inode(), InPlace::new(disk, geometry));
+    let stored = blocks.run(|at| extended_attributes::get(at, geometry.tree(root), TABLE_NAME));
     let table = stored.await?.and_then(|it| Table::decode(&it));
     let table = table.filter(|it| it.fits(geometry)).unwrap_or_default();
 
@@ -42,18 +42,17 @@ pub async fn largest(disk: &dyn Disk, most: usize) -> Result<Vec<Holding>, Volum
     totals.add(try_join_all(read).await?.into_iter().flatten());
     let counts = Vec::from_iter(totals.0);
 
-    let trees = Vec::from_iter(table.trees().filter(|&it| it != root));
+    let trees = Vec::from_iter(table.trees().filter(|&it| it != Account::ROOT));
     let users = Vec::from_iter(counts.iter().map(|it| it.0).filter(|it| it.user().is_some()));
     let mut holdings = Vec::new();
     for accounts in [trees, users] {
-        let mut all =
-            Vec::from_iter(accounts.iter().map(|&it| (it, table.total(root, &counts, it))));
+        let mut all = Vec::from_iter(accounts.iter().map(|&it| (it, table.total(&counts, it))));
         all.retain(|(_, used)| used.files > 0);
         all.sort_by_key(|(_, used)| Reverse((used.blocks, used.files)));
         for (account, used) in all.into_iter().take(most) {
             let path = match account.user() {
                 Some(_) => None,
-                None => path_of(&mut blocks, geometry, account.0).await,
+                None => path_of(&mut blocks, geometry, table.quotas[&account].top).await,
             };
             let quota = table.quotas.get(&account).copied().unwrap_or_default();
             holdings.push(Holding { account, path, used, quota });

@@ -257,15 +257,12 @@ impl<'a> Sifter<'a> {
         }
         let data: u64 = contents.extents.iter().map(|extent| u64::from(extent.length)).sum();
         let (blocks, entries) = (data + contents.nodes.len() as u64, contents.entries.len() as u64);
-        if inode.blocks != blocks || inode.names() != entries || inode.has_stray_entries() {
+        if inode.blocks != blocks || inode.names() != entries || inode.has_stray_extras() {
             contents.faults.insert(("count its blocks and entries again".to_owned(), false));
             let inode = contents.inode_mut();
             inode.blocks.set(blocks);
-            inode.entries.set(if inode.file_type() == Some(FileType::Directory) {
-                entries
-            } else {
-                inode.quota_tree().map_or(0, |tree| tree.0)
-            });
+            inode.entries.set(inode.entries.get() - inode.names() + entries);
+            inode.clear_stray_extras();
         }
         contents.needs_new_tree |= inode.has_flag(Inode::UNSURE | Inode::CLAIMED);
         contents

@@ -162,7 +162,7 @@ fn no_edition_comes_again_after_an_old_copy_of_the_superblock_is_put_back() {
 #[test]
 fn quotas_are_counted_again_from_what_the_repair_leaves() {
     let join = |it: &mut Sample, inode| {
-        it.volume.inode(inode).set_quota_tree(Some(counts::Account(id(it.shots))));
+        it.volume.inode(inode).set_quota_tree(Some(counts::Account::ROOT));
         counts::Charge::of(it.volume.inode(inode))
     };
     let count = |it: &mut Sample, inode| {

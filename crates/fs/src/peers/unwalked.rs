@@ -6,17 +6,17 @@ use glockworks_format::counts::Account;
 
 use crate::interface::InodeId;
 
-/// With the top of the walk, while this node is making one.
+/// With the tree of the walk, while this node is making one.
 #[derive(Default)]
 pub(crate) struct Unwalked(RefCell<Option<(Account, Vec<InodeId>)>>);
 
 impl Unwalked {
-    pub(crate) fn begin(&self, top: Account) {
-        self.0.replace(Some((top, vec![InodeId(top.0)])));
+    pub(crate) fn begin(&self, tree: Account, top: InodeId) {
+        self.0.replace(Some((tree, vec![top])));
     }
 
-    pub(crate) fn add(&self, top: Account, inode: InodeId) {
-        if let Some((_, inodes)) = self.0.borrow_mut().as_mut().filter(|walk| walk.0 == top) {
+    pub(crate) fn add(&self, tree: Account, inode: InodeId) {
+        if let Some((_, inodes)) = self.0.borrow_mut().as_mut().filter(|walk| walk.0 == tree) {
             inodes.push(inode);
         }
     }

@@ -56,7 +56,7 @@ pub(crate) fn attributes_of(inode: &Inode) -> Attributes {
         links: inode.links.get(),
         user: inode.user.get(),
         group: inode.group.get(),
-        device: inode.device_number(),
+        device: inode.device.get(),
         size: if is_directory(inode) { allocated_bytes.max(BLOCK_BYTES) } else { inode.size.get() },
         // Some programs take a file with no blocks to be all holes, but its bytes may be inline.
         allocated_bytes: allocated_bytes.max(inode.bytes().min(1) * 512),

@@ -51,8 +51,8 @@ pub(crate) struct Allowance {
 }
 
 /// What a node knows of the volume's quotas.
+#[derive(Default)]
 pub(crate) struct Limits {
-    pub(crate) root: Account,
     /// `None` on a volume that has never had a quota.
     table: RefCell<Option<Rc<Table>>>,
     pub(crate) changed: Signal,
@@ -60,11 +60,6 @@ pub(crate) struct Limits {
 }
 
 impl Limits {
-    pub(crate) fn new(root: Account) -> Self {
-        let (table, changed, allowances) = Default::default();
-        Self { root, table, changed, allowances }
-    }
-
     pub(crate) fn table(&self) -> Option<Rc<Table>> {
         self.table.borrow().clone()
     }
@@ -93,7 +88,7 @@ pub(crate) fn counts_for(at: &mut Transaction, account: Account) -> Step<counts:
 
 pub(crate) fn spent(at: &mut Transaction, table: &Table, (account, measure): Budget) -> Step<i64> {
     let counts = counts_for(at, account)?;
-    Ok(measure.of(table.total(at.space.limits.root, &counts, account)))
+    Ok(measure.of(table.total(&counts, account)))
 }
 
 pub(crate) fn move_to_tree(
@@ -144,7 +139,7 @@ pub(super) fn enter(
     if !may_be_refused {
         return Ok(());
     }
-    let spread = |(inner, amount)| table.outward(limits.root, inner).map(move |it| (it, amount));
+    let spread = |(inner, amount)| table.outward(inner).map(move |it| (it, amount));
     for (account, growth) in net(differences().flat_map(spread)) {
         let Some(quota) = table.quotas.get(&account) else { continue };
         for measure in [Measure::Blocks, Measure::Files] {

@@ -9,7 +9,6 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use glockworks_format::counts::Account;
 use glockworks_format::{BlockKind, Blocks, BlocksMut, Geometry, GroupHeader, Place, Run};
 
 use super::backing::Backing;
@@ -99,7 +98,7 @@ impl Space {
             running_low: Cell::new(true),
             ran_low: Signal::default(),
             backing: Backing::default(),
-            limits: Limits::new(Account(geometry.root_inode())),
+            limits: Limits::default(),
             reaper: Reaping::default(),
             rolls: Rolls::default(),
             last_footing: Cell::default(),

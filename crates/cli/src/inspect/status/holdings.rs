@@ -40,7 +40,7 @@ impl From<quotas::Holding> for Holding {
             name: match (account.user(), path) {
                 (Some(user), _) => format!("user {}", user_name(user)),
                 (None, Some(path)) => printable(&String::from_utf8_lossy(&path)),
-                (None, None) => format!("the folder with inode {}", account.0),
+                (None, None) => format!("the folder with inode {}", quota.top),
             },
             bytes: (used.blocks.max(0) as u64).saturating_mul(BLOCK_BYTES),
             bytes_limit: limit(quota.limit.blocks).map(|it| it.saturating_mul(BLOCK_BYTES)),

@@ -26,15 +26,15 @@ pub(crate) async fn glance(calls: &Rc<Calls>, inode: InodeId) -> Attempt<Attribu
     calls.seen_under_lock(&*calls.locks.lock(inode, Mode::Shared).await?).await
 }
 
-/// The first of a directory and its ancestors that `is_top`. Call with no inode's lock held.
+/// The first tree that `tree_at` gives for a directory and its ancestors. Call with no inode's lock held.
 pub(crate) async fn nearest_top(
     calls: &Rc<Calls>,
     mut directory: InodeId,
-    is_top: impl Fn(Account) -> bool,
+    tree_at: impl Fn(u64) -> Option<Account>,
 ) -> Attempt<Option<Account>> {
     for depth in 0..DEPTH_MAX {
-        if is_top(Account(directory.0)) {
-            return Ok(Some(Account(directory.0)));
+        if let Some(tree) = tree_at(directory.0) {
+            return Ok(Some(tree));
         }
         directory = match glance(calls, directory).await {
             Ok(seen) if seen.parent == Some(directory) => return Ok(None),
@@ -59,10 +59,10 @@ impl Borders {
     pub(super) async fn around(calls: &Rc<Calls>, directories: [InodeId; 2]) -> Attempt<Self> {
         let (table, mut trees) = (calls.node.space.limits.table(), None);
         if let Some(table) = &table
-            && let Some(walk) = table.walk
+            && table.walk.is_some()
         {
-            let is_top = |it| it == walk.top || table.quotas.contains_key(&it);
-            let find = |index: usize| Box::pin(nearest_top(calls, directories[index], is_top));
+            let tree_at = |it| table.tree_or_walk_at(it);
+            let find = |index: usize| Box::pin(nearest_top(calls, directories[index], tree_at));
             trees = Some([find(0).await?, find(1).await?]);
         }
         Ok(Self { table, directories, trees })
@@ -74,9 +74,9 @@ impl Borders {
     }
 
     /// A repair can leave inodes that name a tree which has no quota. They count towards the root's.
-    fn known(&self, calls: &Calls, tree: Option<Account>) -> Option<Account> {
+    fn known(&self, tree: Option<Account>) -> Option<Account> {
         let quotas = &self.table.as_ref()?.quotas;
-        tree.into_iter().chain([calls.node.space.limits.root]).find(|it| quotas.contains_key(it))
+        tree.into_iter().chain([Account::ROOT]).find(|it| quotas.contains_key(it))
     }
 
     /// The tree that both directories are in.
@@ -87,7 +87,7 @@ impl Borders {
         }
         let stored = async |index: usize| {
             let seen = calls.seen_under_lock(locks.get(self.directories[index])).await;
-            seen.map(|it| self.known(calls, it.quota_tree))
+            seen.map(|it| self.known(it.quota_tree))
         };
         let [one, other] = match self.trees {
             Some(trees) => trees,
@@ -98,14 +98,14 @@ impl Borders {
 
     /// Returns whether `tree` is being walked.
     async fn tell_walker(&self, calls: &Rc<Calls>, tree: Option<Account>, inode: InodeId) -> bool {
-        let walk = self.table.as_ref().and_then(|it| it.walk).filter(|it| Some(it.top) == tree);
+        let walk = self.table.as_ref().and_then(|it| it.walk).filter(|it| Some(it.tree) == tree);
         let Some(walk) = walk else { return false };
         match Incarnation(walk.walker) {
             here if here == calls.node.member.incarnation() => {
-                calls.peers.unwalked.add(walk.top, inode)
+                calls.peers.unwalked.add(walk.tree, inode)
             }
             walker => {
-                let message = Message::<()>::Unwalked(walk.top, inode).encode();
+                let message = Message::<()>::Unwalked(walk.tree, inode).encode();
                 let _waiting = calls.node.member.begin_long_job();
                 // The next walker starts afresh.
                 let _heard_or_gone = calls.peers.tell_until_heard(walker, message, None).await;
@@ -141,9 +141,7 @@ impl Borders {
         calls
             .node
             .transact(|change| match require_sure(change, file.id)? {
-                stored if self.known(calls, stored.quota_tree()) == tree && stored.links != 0 => {
-                    Ok(())
-                }
+                stored if self.known(stored.quota_tree()) == tree && stored.links != 0 => Ok(()),
                 stored if stored.links != 0 => Err(Error::CrossesTrees.into()),
                 _ => {
                     change.answer_to_quotas(file.id);

@@ -67,7 +67,7 @@ fn set_attributes(stored: &mut Inode, new: &NewInode, parent: &Attributes) {
     stored.mode.set(new.mode);
     stored.user.set(new.user);
     stored.group.set(if inherits != 0 { parent.group } else { new.group });
-    stored.set_device_number(new.device);
+    stored.device.set(new.device);
     stored.size.set(new.link_target.len() as u64);
     stored.set_quota_tree(parent.quota_tree);
     touch(stored);

@@ -7,6 +7,7 @@ mod report;
 mod room;
 mod walk;
 
+use std::num::NonZeroU32;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use glockworks_format::counts::Account;
 use glockworks_format::quotas::{QUOTAS_MAX, TABLE_NAME, Table, Walk};
 use glockworks_format::{Features, extended_attributes};
 use glockworks_net::LEVEL_OF_0_7;
-use glockworks_runtime::{beat, sleep};
+use glockworks_runtime::{beat, random, sleep};
 
 use super::Calls;
 use super::names::borders::glance;
@@ -47,8 +48,8 @@ pub(crate) struct Quotas {
 fn apply(table: &mut Table, account: Account, change: Change, walk: Walk) -> Result<bool> {
     let is_removal = matches!(change, Change::Remove);
     let needs_walk = match is_removal {
-        true => account == walk.top && table.quotas.contains_key(&account),
-        false => !table.quotas.contains_key(&walk.top),
+        true => account == walk.tree && table.quotas.contains_key(&account),
+        false => !table.quotas.contains_key(&walk.tree),
     };
     if needs_walk && table.walk.is_some() {
         return Ok(false);
@@ -60,7 +61,7 @@ fn apply(table: &mut Table, account: Account, change: Change, walk: Walk) -> Res
             return Err(Error::Invalid);
         }
         Change::Set { blocks, files } => {
-            table.quotas.entry(walk.top).or_default();
+            table.quotas.entry(walk.tree).or_default().top = walk.top;
             let limit = &mut table.quotas.entry(account).or_default().limit;
             limit.blocks = blocks.unwrap_or(limit.blocks);
             limit.files = files.unwrap_or(limit.files);
@@ -69,7 +70,15 @@ fn apply(table: &mut Table, account: Account, change: Change, walk: Walk) -> Res
     if table.quotas.len() > QUOTAS_MAX {
         return Err(Error::TooManyQuotas);
     }
-    Ok(table.walk.is_none_or(|it| it.top != walk.top))
+    Ok(table.walk.is_none_or(|it| it.tree != walk.tree))
+}
+
+/// Its tag is drawn at random, since inodes may still have that of a quota which has gone.
+fn unused_tree(table: &Table) -> Account {
+    let mut drawn =
+        std::iter::repeat_with(|| NonZeroU32::new(random() as u32)).flatten().map(Account::of_tag);
+    let is_unused = |it: &Account| *it != Account::ROOT && !table.quotas.contains_key(it);
+    drawn.find(is_unused).expect("the draws never end")
 }
 
 impl Quotas {
@@ -101,23 +110,29 @@ impl Quotas {
             return Err(Error::LevelTooLow.into());
         }
         let change: Change = postcard::from_bytes(value).or(Err(Error::Invalid))?;
-        let root = self.node.space.limits.root;
-        // A user's files may be anywhere, so all of the volume must be counted.
-        let (account, top) = match subject {
-            Subject::User(user) => (Account::of_user(user), root),
+        let top = match subject {
+            // A user's files may be anywhere, so all of the volume must be counted.
+            Subject::User(_) => self.root(),
             Subject::Tree => match glance(&self.calls, inode).await? {
                 seen if seen.parent.is_none() => return Err(Error::NotDirectory.into()),
                 seen if seen.links == 0 => return Err(Error::NotFound.into()),
-                _ => (Account(inode.0), Account(inode.0)),
+                _ => inode,
             },
             Subject::All { .. } => return Err(Error::Invalid.into()),
         };
         let edit = |table: &mut Table| {
+            let tree = match top == self.root() {
+                true => Account::ROOT,
+                false => table.tree_or_walk_at(top.0).unwrap_or_else(|| unused_tree(table)),
+            };
+            let account =
+                if let Subject::User(user) = subject { Account::of_user(user) } else { tree };
             let has_users = table.quotas.keys().any(|it| it.user().is_some());
-            if account == root && has_users && matches!(change, Change::Remove) {
+            if account == Account::ROOT && has_users && matches!(change, Change::Remove) {
                 return Err(Error::NotEmpty);
             }
-            apply(table, account, change, Walk { top, walker: self.node.member.incarnation().0 })
+            let walker = self.node.member.incarnation().0;
+            apply(table, account, change, Walk { tree, top: top.0, walker })
         };
         let mut stored = self.reread().await?;
         if stored.quotas.len() + 1 >= QUOTAS_MAX && stored.walk.is_none() {

@@ -34,21 +34,21 @@ impl Quotas {
         if !caller.is_root() && ![Subject::Tree, Subject::User(caller.user)].contains(&subject) {
             return Err(Error::NotPermitted.into());
         }
-        let (limits, table) = (&self.node.space.limits, self.reread().await?);
+        let table = self.reread().await?;
         let has_quota = |it| table.quotas.contains_key(&it);
         let accounts: Vec<Account> = match subject {
             Subject::All { from } => table.quotas.range(from..).map(|(&it, _)| it).collect(),
             Subject::User(user) => {
-                Vec::from_iter(has_quota(limits.root).then_some(Account::of_user(user)))
+                Vec::from_iter(has_quota(Account::ROOT).then_some(Account::of_user(user)))
             }
             Subject::Tree => {
                 let inner = match glance(&self.calls, inode).await? {
                     seen if seen.parent.is_some() => {
-                        nearest_top(&self.calls, inode, has_quota).await?
+                        nearest_top(&self.calls, inode, |it| table.tree_at(it)).await?
                     }
                     file => file.quota_tree,
                 };
-                let trees = inner.into_iter().flat_map(|it| table.outward(limits.root, it));
+                let trees = inner.into_iter().flat_map(|it| table.outward(it));
                 trees.filter(|&it| has_quota(it)).collect()
             }
         };
@@ -65,7 +65,7 @@ impl Quotas {
         for account in accounts {
             let path = match account.user() {
                 Some(_) => Bytes::new(),
-                None => match self.path_of(InodeId(account.0), &mut names).await {
+                None => match self.path_of(InodeId(table.quotas[&account].top), &mut names).await {
                     Err(Setback::Failed(Error::Stale)) => continue,
                     path => path?,
                 },
@@ -77,13 +77,14 @@ impl Quotas {
             standings.push(Standing {
                 account,
                 path,
-                used: table.total(limits.root, &counts, account),
+                used: table.total(&counts, account),
                 limit: table.quotas.get(&account).copied().unwrap_or_default().limit,
                 is_subjects_own: has_quota(account)
-                    && (account.0 == inode.0 || matches!(subject, Subject::User(_))),
+                    && (table.quotas[&account].top == inode.0
+                        || matches!(subject, Subject::User(_))),
                 is_partial: table.walk.is_some_and(|walk| {
-                    let tree = if account.user().is_some() { limits.root } else { account };
-                    walk.top == tree || !has_quota(walk.top) && tree != limits.root
+                    let tree = if account.user().is_some() { Account::ROOT } else { account };
+                    walk.tree == tree || !has_quota(walk.tree) && tree != Account::ROOT
                 }),
             });
         }

@@ -1,6 +1,7 @@
 //! What `statfs` says inside a tree that has a limit.
 
 use glockworks_format::BLOCK_BYTES;
+use glockworks_format::counts::Account;
 use glockworks_format::quotas::NO_LIMIT;
 
 use super::Quotas;
@@ -21,14 +22,14 @@ impl Quotas {
     pub(crate) async fn narrow(&self, inode: InodeId, volume: Usage) -> Attempt<Usage> {
         let limits = &self.node.space.limits;
         let inner = match inode == self.root() {
-            true => Some(limits.root),
+            true => Some(Account::ROOT),
             false => match glance(&self.calls, inode).await {
                 Err(Setback::Failed(Error::Stale)) => None,
                 seen => seen?.quota_tree,
             },
         };
         let table = limits.table().unwrap_or_default();
-        let around = inner.into_iter().flat_map(|it| table.outward(limits.root, it));
+        let around = inner.into_iter().flat_map(|it| table.outward(it));
         let around = around.filter_map(|tree| Some((tree, *table.quotas.get(&tree)?)));
         let limited = Vec::from_iter(around.filter(|(_, quota)| quota.has_a_limit()));
         if limited.is_empty() {
@@ -39,7 +40,7 @@ impl Quotas {
             let mut innermost = None;
             for (tree, quota) in limited.iter().filter(|it| measure.of(it.1.limit) != NO_LIMIT) {
                 let units = |amount| (measure.of(amount).max(0) as u64).saturating_mul(unit);
-                let used = units(table.total(limits.root, &counts, *tree));
+                let used = units(table.total(&counts, *tree));
                 free = free.min(units(quota.limit).saturating_sub(used));
                 innermost.get_or_insert(used);
             }

@@ -30,7 +30,7 @@ const NAMES_AT_ONCE: usize = 1024;
 struct Walker<'a> {
     quotas: &'a Quotas,
     table: &'a Table,
-    top: Account,
+    walk: Walk,
     new_tree: Option<Account>,
     seen_directories: RefCell<BTreeSet<InodeId>>,
     turns: Semaphore,
@@ -47,7 +47,7 @@ fn unless_gone<T>(outcome: Result<T>) -> Result<Option<T>> {
 impl Walker<'_> {
     async fn run(&self) -> Result<()> {
         let (unwalked, mut visits) = (&self.quotas.peers.unwalked, FuturesUnordered::new());
-        unwalked.begin(self.top);
+        unwalked.begin(self.walk.tree, InodeId(self.walk.top));
         loop {
             while visits.len() < DIRECTORIES_AT_ONCE
                 && let Some(inode) = unwalked.take_one()
@@ -84,8 +84,8 @@ impl Walker<'_> {
     }
 
     async fn visit(&self, inode: InodeId) -> Result<()> {
-        let (quotas, account) = (self.quotas, Account(inode.0));
-        if account != self.top && self.table.quotas.contains_key(&account)
+        let quotas = self.quotas;
+        if inode.0 != self.walk.top && self.table.tree_at(inode.0).is_some()
             || !self.take_in(inode).await?
             || !self.seen_directories.borrow_mut().insert(inode)
         {
@@ -102,7 +102,7 @@ impl Walker<'_> {
             next = listed.last().map(|last| last.next_position);
             listed.retain(|it| !matches!(&it.name[..], b"." | b".."));
             for directory in listed.extract_if(.., |it| it.file_type == libc::S_IFDIR) {
-                quotas.peers.unwalked.add(self.top, directory.inode);
+                quotas.peers.unwalked.add(self.walk.tree, directory.inode);
             }
             let files = stream::iter(listed).map(|file| Ok(file.inode));
             let take_in = async |file| self.take_in(file).await.map(drop);
@@ -144,12 +144,13 @@ impl Quotas {
         };
         advance(found, Some(ours)).await?;
         let (table, top) = (&*self.node.space.limits.table().unwrap_or_default(), found.top);
-        let is_top = |it| table.quotas.contains_key(&it);
-        let new_tree =
-            self.persist(async || nearest_top(&self.calls, InodeId(top.0), is_top).await);
+        let tree_at = |it| table.tree_at(it);
+        let new_tree = self.persist(async || nearest_top(&self.calls, InodeId(top), tree_at).await);
         if let Some(new_tree) = unless_gone(new_tree.await)? {
             let (seen_directories, turns) = (RefCell::default(), Semaphore::new(INODES_AT_ONCE));
-            Walker { quotas: self, table, top, new_tree, seen_directories, turns }.run().await?;
+            Walker { quotas: self, table, walk: ours, new_tree, seen_directories, turns }
+                .run()
+                .await?;
         }
         advance(ours, None).await
     }
@@ -161,8 +162,9 @@ impl Quotas {
     ) -> Attempt<()> {
         let (known, mut found) = (self.reread().await?, Vec::new());
         for tree in known.trees() {
-            let is_around = |it| it != tree && known.quotas.contains_key(&it);
-            let find = async || nearest_top(&self.calls, InodeId(tree.0), is_around).await;
+            let (top, around) =
+                (known.quotas[&tree].top, |it| known.tree_at(it).filter(|&it| it != tree));
+            let find = async || nearest_top(&self.calls, InodeId(top), around).await;
             match self.node.call(find).await {
                 Err(Error::Damaged(_)) => {}
                 within => found.push((tree, unless_gone(within)?)),

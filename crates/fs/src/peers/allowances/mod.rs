@@ -180,7 +180,7 @@ pub(crate) async fn serve_draw(peers: &Rc<Peers>, from: Incarnation, draw: Draw)
         *desk = Desk::default();
         let round = (view.epoch, peers.node.next_number());
         let slots = gather_counts(peers, &view, Recount::Recall(draw.budget, round)).await?;
-        let total = |counts: &[_]| measure.of(table.total(limits.root, counts, account));
+        let total = |counts: &[_]| measure.of(table.total(counts, account));
         let book = Book::new(slots.iter().map(|(&slot, counts)| (slot, total(counts))).collect());
         let not_before = now() + PAUSE_FOR_EACH_NODE * nodes as u32;
         *desk = Desk { book, round, version: table.version, not_before };
