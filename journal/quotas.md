@@ -1,19 +1,18 @@
 +++
 topic = "running"
-about = "built but not merged: how quotas are counted without a lock, shared among nodes, and put on a tree that is in use"
+about = "how quotas are counted without a lock, shared among nodes, and put on a tree that is in use"
 +++
 
 # Quotas
 
-**Quotas are built (a12be933 to 5ea1572c), but are not in the product.** They change the format for good, and neither the whole suite nor a second reader had checked them.
-Two of their own fault tests were loosened after failing (2dbcad7b, dc4b6761), and need that reader first. To take them in, cherry-pick those commits.
+Quotas were first built before release 0.5.0 (a12be933 to 5ea1572c), and were left out then. Two of their own fault tests were loosened after failing (2dbcad7b, dc4b6761), and still need a second reader.
 
 One show or one user could fill the volume for everybody. The aim was a hard limit that takes no lock for a write, and costs a volume without quotas nothing.
 Only the chosen design was built. The figures for the others are arithmetic.
 
 ## Counting
 
-Each inode names its innermost tree, in a field that it had spare. One hook at the end of a transaction compares each changed inode with what it was, and adds the difference to the node's own slot.
+Each inode has the tag of its innermost tree, in [a field that it had spare](room-in-the-inode.md). One hook at the end of a transaction compares each changed inode with what it was, and adds the difference to the node's own slot.
 So a count commits with its change, and hosts, tails, intents and the reaper needed no code of their own. A table of counts under one lock would have put that lock into every write and every demote.
 
 The counts do not depend on the limits, so `fsck` needs only the inodes. The feature bit is set by the first quota, under the lock that `grow` takes, so an old volume needs no upgrade.
@@ -34,7 +33,28 @@ Every refused call earns a recount. By arithmetic, calls that queue for one lock
 In a0fd6a90 a node repeated a refusal for as long again as it took. That refused a write just after another node had made room, so only writebacks do it now.
 The right cure is to share a refusal among the calls that began before its recount.
 
-Stores into mapped holes are refused at their writeback, as on a full volume. Never refusing them would lose nothing, but the main job writes its frames that way, and would have had no limit.
+## Mapped holes
+
+A hole [gets a block](lending-blocks-to-holes.md) before a writable mapping is given its page, since the kernel does not say whether the fault is a store. With those blocks charged, reading a sparse frame of 64 MiB under a quota of 8 MiB ended in `SIGBUS`.
+
+| Option | Verdict |
+|---|---|
+| Charge loans, and never refuse one | A mapped writer has no limit, and the main job writes its frames so. A reader's loans give other writers `EDQUOT` |
+| Charge loans, and let a refused fault go on without one | The reader lives, but still fills the quota for everybody else |
+| No loans under a quota | A store could again be lost on a full volume, and the frames would lose their advances |
+| A bit in each extent | Exact, but a truncate cuts off whole branches without reading them, so each pointer would need a second count |
+| **A count of lent blocks in the inode, which are not charged** | Chosen. A store is charged, or refused, at its writeback |
+
+Only the last was built. The count falls by whatever is written or cut out, and stops at zero. So it errs towards charging, and is exact again once the loans are back.
+A write to what `fallocate` has set aside must not be refused, and looks just like a write to a loan. So such a file is marked, and gets the second option.
+
+The price is that a store past the limit is lost, and only a sync says so. To give `SIGBUS` to a node that has had a writeback refused would stop a storer sooner, but would also kill its readers.
+
+I first kept the count in the field `device`, and every test of quotas passed. That field holds the inode's [writing side](one-writing-side.md). So a tag is now 32 random bits and not the top's id, which leaves room beside it.
+
+## `df` and `status`
+
+Both read the slots in place, and ask no node: `df` may be polled by thousands of processes, and `status` must answer while nodes are stuck. `quota get` asks every node, and is exact.
 
 ## A tree that is in use
 
@@ -57,7 +77,7 @@ Setting both quotas on 4,374 inodes took 0.18 s.
 
 ## Not done
 
-- `df` inside a tree shows the volume, not the quota. There are no soft limits, groups' quotas or metrics.
+- There are no soft limits, groups' quotas or metrics.
 - `df` takes the few blocks of a node's own counts for free, once its slot has more than about ten accounts.
 - What one slot has charged and another refunded stays in both, with any blocks that it takes.
 - No farm larger than the one above has run with quotas, and none has run the main job into its limit.

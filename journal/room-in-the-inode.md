@@ -14,7 +14,7 @@ topic = "disk"
 
 The other two were not built.
 
-Only the time of birth is in use. Whoever takes up the other field must teach these about it: `fsck` and the repair, which demand that a file count no entries, the check that a removed name is empty, and the few places that read a directory's stored size.
+Code that may meet either type of inode reads `Inode::bytes` and `Inode::names`, and not the fields.
 
 ## Showing the time of birth
 
