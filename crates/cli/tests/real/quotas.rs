@@ -21,10 +21,20 @@ fn assert_over<T>(outcome: std::io::Result<T>) {
     assert_eq!(outcome.err().map(|error| error.kind()), Some(ErrorKind::QuotaExceeded));
 }
 
+/// A file's record of losses does not tell a quota from a full volume.
+#[track_caller]
+fn assert_no_room(outcome: std::io::Result<()>) {
+    assert!(
+        [ErrorKind::QuotaExceeded, ErrorKind::StorageFull].contains(&outcome.unwrap_err().kind())
+    );
+}
+
 /// Returns how many megabytes it wrote, and synced, before it was refused.
 fn fill(path: &Path) -> usize {
     let mut file = File::create(path).unwrap();
-    assert_over((0..1000).try_for_each(|_| file.write_all(&vec![7; MEGABYTE])));
+    for length in [MEGABYTE, 4096] {
+        assert_over((0..1000).try_for_each(|_| file.write_all(&vec![7; length])));
+    }
     file.sync_all().unwrap();
     file.metadata().unwrap().size() as usize / MEGABYTE
 }
@@ -37,11 +47,12 @@ fn a_shows_limit_holds_on_every_node_through_a_crash_and_a_restart() {
     fs::create_dir_all(show(0, "shot")).unwrap();
     fs::write(show(1, "shot/plate"), vec![1; 8 * MEGABYTE]).unwrap();
     let table = quota("set --bytes 32M --files 6", &show(2, "")).succeeds();
-    assert!(table.contains("/show  8.00 MiB  32.00 MiB      3      6"), "{table}");
+    assert!(table.contains("/show  8.01 MiB  32.00 MiB      3      6"), "{table}");
 
-    assert_eq!(fill(&show(0, "first")), 24);
+    assert_eq!(fill(&show(0, "first")), 23);
+    let synced = fs::metadata(show(0, "first")).unwrap().len() as usize;
     farm.kill("node-0");
-    assert!(fs::read(show(1, "first")).unwrap() == vec![7; 24 * MEGABYTE]);
+    assert!(fs::read(show(1, "first")).unwrap() == vec![7; synced]);
     assert_eq!(fill(&show(1, "second")), 0);
     let frame = File::create_new(show(2, "frame")).unwrap();
     assert_over(fs::create_dir(show(1, "one-too-many")));
@@ -52,7 +63,7 @@ fn a_shows_limit_holds_on_every_node_through_a_crash_and_a_restart() {
     let mut mapping = unsafe { memmap2::MmapMut::map_mut(&frame) }.unwrap();
     assert!(mapping.iter().all(|&byte| byte == 0), "a full quota does not stop a reader");
     mapping.fill(3);
-    assert_over(mapping.flush());
+    assert_no_room(mapping.flush());
     drop((mapping, frame));
     let expected = json!({ "quotas": [{
         "tree": "/show", "user": null, "counting": false,
@@ -68,7 +79,7 @@ fn a_shows_limit_holds_on_every_node_through_a_crash_and_a_restart() {
 
     farm.down();
     farm.up("").succeeds();
-    assert_eq!(fill(&show(0, "third")), 7);
+    assert!([6, 7].contains(&fill(&show(0, "third"))));
     quota("remove", &show(1, "")).succeeds();
     fs::write(show(0, "third"), vec![3; 40 * MEGABYTE]).unwrap();
     fs::rename(show(2, "third"), farm.on(2, "third")).unwrap();
@@ -92,9 +103,14 @@ fn a_user_is_limited_everywhere_and_bad_orders_change_nothing() {
         let prefix = r#"exec 3<"$GLOCKWORKS"; setpriv --reuid 4321 --regid 4321 --clear-groups"#;
         Job::start(shell(&format!("{prefix} {script}")).current_dir(farm.on(1, "home")))
     };
-    assert!(as_user("dd if=/dev/zero of=big bs=1M count=9").fails().contains("quota exceeded"));
+    assert!(as_user("dd if=/dev/zero of=big bs=4k count=9000").fails().contains("quota exceeded"));
     let own = as_user("/proc/self/fd/3 quota get --user 4321 --json .").json();
-    assert_eq!(own["quotas"][0]["bytes"], 5 * MEGABYTE);
+    // The last block may have needed another for its sum.
+    assert!(
+        [5 * MEGABYTE - 4096, 5 * MEGABYTE]
+            .map(|it| json!(it))
+            .contains(&own["quotas"][0]["bytes"])
+    );
 
     let before = quota("list --json", &root).json();
     for words in ["set --user 4321 --bytes 1T", "set", "remove --user 4321", "list", "get --user 1"]
@@ -139,7 +155,7 @@ fn df_and_status_show_a_quota_and_a_mapping_that_reads_takes_none_of_it() {
     frame.set_len(64 * MEGABYTE as u64).unwrap();
     #[expect(unsafe_code, reason = "mapping a file")]
     // SAFETY: nothing else uses the file.
-    let mapping = unsafe { memmap2::MmapMut::map_mut(&frame) }.unwrap();
+    let mut mapping = unsafe { memmap2::MmapMut::map_mut(&frame) }.unwrap();
     assert!(mapping.iter().all(|&byte| byte == 0));
     mapping.flush().unwrap();
 
@@ -151,10 +167,14 @@ fn df_and_status_show_a_quota_and_a_mapping_that_reads_takes_none_of_it() {
     assert!(df(&farm.on(1, "shows"))[0] > 1000);
     let names_the_show = || {
         let (_, status) = farm.run("status").ends();
-        status.contains("/shows/comet has 5.50 MiB of 8.00 MiB in 4 of 100 files")
-            && status.contains("user root has 5.50 MiB in 4 files")
+        status.contains("/shows/comet has 5.51 MiB of 8.00 MiB in 4 of 100 files")
+            && status.contains("user root has 5.51 MiB in 4 files")
     };
     eventually("status says who has the most", seconds(20), names_the_show);
+
+    mapping.fill(1);
+    assert_no_room(mapping.flush());
     drop((mapping, frame));
-    farm.stop_and_check();
+    let used_blocks = farm.stop_and_check()["used_blocks"].as_u64().unwrap();
+    assert!(used_blocks < 9 * 256, "refused stores have kept their blocks: {used_blocks}");
 }

@@ -117,6 +117,10 @@ impl Hosts {
             outbox.bytes.update(|queued| queued - bytes);
             outbox.delivered.update(|delivered| delivered + count);
             for (Posted { segment, waiter, .. }, outcome) in batch.into_iter().zip(outcomes) {
+                // A page that is refused, as by a quota, leaves its block lent.
+                if outcome.is_ok() && !segment.may_grow {
+                    self.loans.take(state.id, &pages_of(segment.offset, segment.data.len()));
+                }
                 if let Err(Err(Setback::Failed(error))) = waiter.send(outcome)
                     && !segment.may_grow
                 {
@@ -167,7 +171,6 @@ impl Hosts {
             Segment { offset, data, may_grow: false, last_page: None, drop_privileges: false };
         self.node.member.note_progress(lock_of(Kind::Inode, inode), offset);
         self.locks.recalls.page_came_down(inode, offset);
-        self.loans.take(inode, &pages_of(offset, segment.data.len()));
         let _hindrance = self.locks.recalls.hinder((inode, self.node.next_number()));
         let state = self.locks.inodes.get(inode);
         match state.as_ref().map(|state| (state, state.mode(), state.deferred())) {
@@ -183,6 +186,8 @@ impl Hosts {
                 if let Err(Setback::Failed(error)) = &written {
                     self.record_loss(inode, error.into());
                     self.locks.note_refused_pages(state, pages);
+                } else {
+                    self.loans.take(inode, &pages);
                 }
                 written
             }
