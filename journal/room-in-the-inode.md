@@ -18,5 +18,11 @@ Code that may meet either type of inode reads `Inode::bytes` and `Inode::names`,
 
 ## Showing the time of birth
 
-Not built. Once FUSE's `STATX` is served, the kernel sends it in place of `GETATTR` for every caller that asks for the time, as `stat` and Rust's library do.
-It would need all the care that `GETATTR` has for sizes and permissions, in the kernel's model too. `Attributes` has the time already, on every node.
+Once FUSE's `STATX` is served, the kernel sends it in place of `GETATTR` for every caller that asks for the time, as `stat` and Rust's library do.
+It needs all the care that `GETATTR` has for sizes and permissions. So the mount turns it into a `GETATTR` as it arrives, and turns the reply back as it leaves, and nothing in between knows the difference.
+A lookup's reply has no time of birth, so the first such call on each inode is one more request. Programs that call `stat` or `fstat` pay nothing. The kernel's model never sends `STATX`.
+
+## The immutable flag
+
+The kernel never learns of a FUSE inode's flag, so `fs` enforces it. One check at the end of each transaction, as for [quotas](quotas.md), would have been a single rule. But a claim changes a hot directory's names without touching its inode, and a host's half of a rename must not be refused after the sender's.
+So each call checks under its locks, beside its permissions, and only writes are checked in their transaction.

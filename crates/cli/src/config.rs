@@ -89,7 +89,7 @@ pub struct Etcd {
 pub struct Store {
     #[serde(deserialize_with = "address::one::<_, STORE_PORT>")]
     pub address: SocketAddr,
-    #[serde(default = "beside_the_file")]
+    #[serde(default = "beside_the_file", deserialize_with = "read_folder")]
     pub folder: PathBuf,
     pub size: Size,
     // This lets a test on one machine find a missing flush, by making a kill of the store a power
@@ -235,18 +235,44 @@ fn beside_the_file() -> PathBuf {
 }
 
 fn from_hexadecimal<'a, D: serde::Deserializer<'a>>(deserializer: D) -> Result<u128, D::Error> {
-    u128::from_str_radix(&String::deserialize(deserializer)?, 16)
-        .map_err(|_| serde::de::Error::custom("expected 32 hexadecimal digits"))
+    let text = String::deserialize(deserializer)?;
+    let is_whole = text.len() == 32 && text.bytes().all(|it| it.is_ascii_hexdigit());
+    let id = u128::from_str_radix(&text, 16).ok().filter(|_| is_whole);
+    id.ok_or_else(|| serde::de::Error::custom("cluster_id must have all of its 32 hexadecimal digits; copy it from another machine's file"))
 }
 
-/// What to do about one of the parser's complaints.
-fn advice(complaint: &str) -> &'static str {
-    match complaint {
+/// Only a shell would expand these, and the volume would end up in a folder that is named `~`.
+pub fn folder(text: &str) -> Result<PathBuf, String> {
+    match text.starts_with(['~', '$']) {
+        true => Err(format!(
+            "{text} is not expanded here; write the whole path, or ./{text} if that is its very name"
+        )),
+        false => Ok(text.into()),
+    }
+}
+
+pub fn read_folder<'a, D: serde::Deserializer<'a>>(deserializer: D) -> Result<PathBuf, D::Error> {
+    folder(&String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+}
+
+/// One of the parser's complaints, about the text that is `marked`, and what to do about it.
+fn explain(complaint: &str, marked: &str) -> String {
+    let advice = match complaint {
+        _ if complaint.contains("; ") => return complaint.to_owned(),
+        "duplicate key" => {
+            return format!(
+                "{marked} is there already; keep one, and move the other's settings to it"
+            );
+        }
+        "invalid type: map, expected a string" => {
+            "if a name has dots in it, put the name in quotes"
+        }
         _ if complaint.ends_with("expected a string") => "put the value in quotes",
         _ if complaint.ends_with("expected a sequence") => "put even a list of one in brackets",
         _ if complaint.starts_with("missing field") => "add it, as `man 5 glockworks` shows",
         _ => "see `man 5 glockworks`",
-    }
+    };
+    format!("{complaint}; {advice}")
 }
 
 impl Store {
@@ -332,8 +358,9 @@ impl Config {
             )
         })?;
         let mut config: Self = toml::from_str(text).map_err(|error| {
-            let line = line_at(error.span().map_or(0, |span| span.start));
-            anyhow!("{name}, line {line}: {}; {}", error.message(), advice(error.message()))
+            let span = error.span().unwrap_or_default();
+            let (line, marked) = (line_at(span.start), text.get(span).unwrap_or_default());
+            anyhow!("{name}, line {line}: {}", explain(error.message(), marked))
         })?;
         config.folder = folder.to_owned();
         let file: toml::Table = text.parse()?;
@@ -734,6 +761,33 @@ mod tests {
             let old = Config::load(&config.path()).unwrap();
             assert_eq!((old.nodes.allow_file_leases, old.allows_file_leases()), (None, allows));
             assert!(old.commented().contains(&format!("allow_file_leases = {allows}")));
+        }
+    }
+
+    #[test]
+    fn a_slip_that_would_pass_for_something_else_is_named() {
+        let folder = tempfile::tempdir().unwrap();
+        let config = saved(folder.path());
+        let (good, id) = (config.commented(), format!("{:032x}", config.cluster_id));
+        for (text, advice) in [
+            (good.replace(&id, &id[2..]), "all of its 32"),
+            (
+                good.replace(r#"folder = "store""#, r#"folder = "~/store""#),
+                "~/store is not expanded",
+            ),
+            (
+                good.replace(r#"folder = "snapshots""#, r#"folder = "$HOME""#),
+                "$HOME is not expanded",
+            ),
+            (good.clone() + "[nodes]\ntrace = true\n", "nodes is there already"),
+            (
+                good.clone() + "[fence_agent.machines]\nr7.farm = { ip = \"::1\" }\n",
+                "the name in quotes",
+            ),
+        ] {
+            fs::write(config.path(), text).unwrap();
+            let error = Config::load(&config.path()).unwrap_err().to_string();
+            assert!(error.contains(advice), "{error}");
         }
     }
 

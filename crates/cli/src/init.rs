@@ -20,7 +20,7 @@ pub struct Arguments {
     #[arg(required_unless_present_any = ["device", "ceph"])]
     store: Option<Address<STORE_PORT>>,
     /// Where that machine keeps the volume [default: DIR/store]
-    #[arg(long, value_name = "FOLDER")]
+    #[arg(long, value_name = "FOLDER", value_parser = crate::config::folder)]
     store_folder: Option<PathBuf>,
     /// Or else a shared block device, such as a SAN volume
     #[arg(long, value_name = "PATH", conflicts_with_all = ["store", "store_folder", "size"])]

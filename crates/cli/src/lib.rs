@@ -22,6 +22,7 @@ mod quota;
 mod repair;
 mod revoke;
 mod roles;
+mod scan;
 mod scrub;
 mod size;
 mod snapshot;
@@ -61,6 +62,8 @@ enum Command {
     Drain(orders::DrainArguments),
     /// Check the volume, or repair it; exit with 0 only if it is clean
     Fsck(volume::FsckArguments),
+    /// Add up what folders and users have, by age and last use, or list files, straight from the disk
+    Scan(scan::Arguments),
     /// Check files' data against their checksums while the farm works, and add those that are missing
     #[command(after_long_help = scrub::HELP)]
     Scrub(scrub::Arguments),
@@ -155,6 +158,7 @@ fn run(command: &Command) -> Result<()> {
         Command::Fence(arguments) => orders::fence(arguments),
         Command::Drain(arguments) => orders::drain(arguments),
         Command::Fsck(arguments) => volume::fsck(arguments),
+        Command::Scan(arguments) => scan::run(arguments),
         Command::Scrub(arguments) => scrub::run(arguments),
         Command::Init(arguments) => init::run(arguments),
         Command::Certify(arguments) => certify::run(arguments),

@@ -83,7 +83,7 @@ fn parse_files(text: &str) -> Result<i64> {
     count.filter(|&it| it >= 0).context("write a whole number, such as 2000000, or none")
 }
 
-fn parse_user(text: &str) -> Result<u32> {
+pub fn parse_user(text: &str) -> Result<u32> {
     if let Ok(number) = text.parse() {
         return Ok(number);
     }

@@ -24,7 +24,8 @@ impl FromStr for Size {
 
     fn from_str(text: &str) -> Result<Self, BadSize> {
         let text = text.trim().to_ascii_uppercase();
-        let text = text.strip_suffix("IB").or_else(|| text.strip_suffix('B')).unwrap_or(&text);
+        let text = text.strip_suffix('B').unwrap_or(&text);
+        let text = text.strip_suffix('I').filter(|it| it.ends_with(UNITS)).unwrap_or(text);
         let (digits, unit) = match UNITS.iter().position(|&unit| text.ends_with(unit)) {
             Some(position) => (&text[..text.len() - 1], unit_bytes(position)),
             None => (text, 1),
@@ -99,6 +100,7 @@ mod tests {
         for text in ["0", "1000", "1536K", "256M", "40T", "1P"] {
             assert_eq!(text.parse::<Size>().unwrap().to_string(), text);
         }
+        assert_eq!(("40Ti".parse(), "40i".parse::<Size>()), (Ok(Size(40 << 40)), Err(BadSize)));
         assert_eq!("2gib".parse(), Ok(Size(2 << 30)));
         for (text, meant) in
             [("1.5T", "1536G"), (" 40 TB", "40T"), ("1.1G", "1126M"), ("0.5m", "512K")]

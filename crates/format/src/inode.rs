@@ -131,7 +131,8 @@ impl Inode {
     /// A flag: the file was made without a name and has never had one, so it may still be given one.
     pub const NEVER_NAMED: u32 = 128;
     /// The parts of [`Self::extras`].
-    const UNUSED_EXTRAS: u64 = 0x7;
+    const UNUSED_EXTRAS: u64 = 0x3;
+    const IMMUTABLE: u64 = 0x4;
     const KEEPS_ROOM: u64 = 0x8;
     const LENT_BLOCKS: u64 = 0xffff_fff0;
     const TAG: u64 = !0xffff_ffff;
@@ -260,6 +261,15 @@ impl Inode {
         self.set_extras(Self::UNUSED_EXTRAS, 0);
     }
 
+    pub fn is_immutable(&self) -> bool {
+        self.extras() & Self::IMMUTABLE != 0
+    }
+
+    /// Only on a volume that [has checksums](crate::Features::CHECKSUMS).
+    pub fn set_immutable(&mut self, on: bool) {
+        self.set_extras(Self::IMMUTABLE, if on { Self::IMMUTABLE } else { 0 });
+    }
+
     /// The blocks that are lent to a mapping's holes, and so not charged to its quota yet. It may be
     /// less than the truth, and is kept only while the file is in a quota's tree.
     pub fn lent_blocks(&self) -> u64 {
@@ -351,6 +361,10 @@ impl Inode {
 
     pub fn id(&self) -> u64 {
         self.header.owner.get()
+    }
+
+    pub fn sector_number(&self) -> u64 {
+        sector_number(self.id())
     }
 
     /// False if inode `id` has been freed, whether or not its sector has been used again.

@@ -23,6 +23,7 @@ pub mod journal;
 mod mkfs;
 pub mod quotas;
 mod repair;
+mod scan;
 mod sides;
 mod superblock;
 mod tool_claim;
@@ -50,6 +51,7 @@ pub use items::{
 pub use journal::{Replayed, replay};
 pub use mkfs::{MkfsError, MkfsOptions, check_blank, mkfs};
 pub use repair::{Action, RedoFolder, Repair, RepairError, read_cluster_area};
+pub use scan::{ScanError, Scanned, scan};
 pub use sides::{HandOverError, Side, hand_over};
 pub use superblock::{
     FORMAT_VERSION, FORMAT_VERSION_WITH_FEATURES, PLACE_OF_VOLUME_ID, SUPERBLOCK_BYTES,

@@ -48,12 +48,14 @@ pub mod opcode {
     pub const CREATE: u32 = 35;
     pub const INTERRUPT: u32 = 36;
     pub const DESTROY: u32 = 38;
+    pub const IOCTL: u32 = 39;
     pub const BATCH_FORGET: u32 = 42;
     pub const FALLOCATE: u32 = 43;
     pub const RENAME2: u32 = 45;
     pub const LSEEK: u32 = 46;
     pub const SYNCFS: u32 = 50;
     pub const TMPFILE: u32 = 51;
+    pub const STATX: u32 = 52;
 
     /// The system call that an operator would know it by.
     pub fn name(opcode: u32) -> &'static str {
@@ -75,6 +77,21 @@ pub mod opcode {
             GETLK | SETLK | SETLKW => "lock",
             _ => "other",
         }
+    }
+}
+
+/// The commands that the kernel sends for `lsattr` and `chattr`.
+pub mod ioctl {
+    pub const GET_FLAGS: u32 = libc::FS_IOC_GETFLAGS as u32;
+    pub const SET_FLAGS: u32 = libc::FS_IOC_SETFLAGS as u32;
+    pub const IMMUTABLE: u32 = 0x10;
+    pub const FLAGS_BYTES_MAX: u32 = 28;
+    pub const GET_EXTENDED_FLAGS: u32 = libc::_IOR::<[u32; 7]>(b'X' as u32, 31) as u32;
+    pub const SET_EXTENDED_FLAGS: u32 = libc::_IOW::<[u32; 7]>(b'X' as u32, 32) as u32;
+    pub const EXTENDED_IMMUTABLE: u32 = 0x8;
+
+    pub fn sets_flags(command: u32) -> bool {
+        matches!(command, SET_FLAGS | SET_EXTENDED_FLAGS)
     }
 }
 
@@ -214,3 +231,58 @@ messages! {
     InvalidateEntry { directory: u64, name_length: u32, flags: u32 }
     Store { node: u64, offset: u64, length: u32, padding: u32 }
 }
+
+#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct IoctlIn {
+    pub handle: u64,
+    pub flags: u32,
+    pub command: u32,
+    pub argument: u64,
+    pub in_bytes: u32,
+    pub out_bytes: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct IoctlOut {
+    pub result: i32,
+    pub unused: [u32; 3],
+}
+
+#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct StatxTime {
+    pub seconds: i64,
+    pub nanoseconds: u32,
+    pub padding: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct StatxOut {
+    pub keep_seconds: u64,
+    pub keep_nanoseconds: u32,
+    pub unused: [u32; 5],
+    pub mask: u32,
+    pub block_bytes: u32,
+    pub attributes: u64,
+    pub links: u32,
+    pub user: u32,
+    pub group: u32,
+    pub mode: u16,
+    pub padding: u16,
+    pub inode: u64,
+    pub size: u64,
+    pub sectors: u64,
+    pub known_attributes: u64,
+    pub accessed: StatxTime,
+    pub born: StatxTime,
+    pub changed: StatxTime,
+    pub modified: StatxTime,
+    pub device_major: u32,
+    pub device_minor: u32,
+    pub spare: [u64; 15],
+}
+
+const _: () = assert!(size_of::<StatxOut>() == 288);

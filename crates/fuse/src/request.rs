@@ -82,6 +82,21 @@ impl Request {
         let code = self.header.opcode;
         matches!(code, SETATTR | FALLOCATE | FSYNC | LSEEK | SETXATTR | REMOVEXATTR | WRITE)
             && !self.is_write_back()
+            || self.sets_flags()
+    }
+
+    fn ioctl(&self) -> Option<u32> {
+        let ioctl: abi::IoctlIn =
+            self.peek().ok().filter(|_| self.header.opcode == opcode::IOCTL)?;
+        Some(ioctl.command)
+    }
+
+    pub fn gets_flags(&self) -> bool {
+        matches!(self.ioctl(), Some(abi::ioctl::GET_FLAGS | abi::ioctl::GET_EXTENDED_FLAGS))
+    }
+
+    pub fn sets_flags(&self) -> bool {
+        self.ioctl().is_some_and(abi::ioctl::sets_flags)
     }
 
     /// Whether this changes a file's size. The kernel writes none of its pages back meanwhile.
@@ -126,6 +141,7 @@ impl Request {
             WRITE if !self.is_write_back() => [node, None],
             MKNOD | MKDIR | SYMLINK | CREATE | TMPFILE | UNLINK | RMDIR => [node, None],
             SETATTR | SETXATTR | REMOVEXATTR | FALLOCATE => [node, None],
+            IOCTL if self.sets_flags() => [node, None],
             _ => [None; 2],
         }
     }

@@ -69,7 +69,7 @@ impl Asker {
         question: Question,
     ) -> Option<Answer> {
         let limit = match question {
-            Question::Sample(length) => length + PATIENCE,
+            Question::Sample(length) | Question::Paths(length) => length + PATIENCE,
             _ => PATIENCE,
         };
         timeout(limit, ask_member(&*self.network, member, question)).await.ok()?.ok()

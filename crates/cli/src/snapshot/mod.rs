@@ -24,13 +24,21 @@ pub enum Snapshot {
     /// Take a snapshot of all that has been synced, while the farm runs
     Create(Named),
     /// Show each snapshot's name and time, the oldest first
+    #[command(alias = "ls")]
     List(ListArguments),
     /// Show a snapshot's files at a folder, read-only, until it is unmounted
     Mount(mount::Arguments),
     /// Delete a snapshot
+    #[command(alias = "rm")]
     Delete(Named),
     /// Make this new cluster the owner of its disk, which is a restored copy of another's
     Adopt(ConfigArgument),
+    /// People try this, and the nearest real word is `create`.
+    #[command(hide = true)]
+    Restore {
+        #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+        _words: Vec<String>,
+    },
 }
 
 #[derive(clap::Args)]
@@ -93,6 +101,10 @@ pub fn run(command: &Snapshot) -> Result<()> {
             block_on(delete(&config.load()?, name))?;
             println!("Deleted the snapshot {name}.");
         }
+        Snapshot::Restore { .. } => anyhow::bail!(
+            "no snapshot replaces the volume in place; to get files back, run `glockworks snapshot \
+             mount NAME FOLDER` and copy them, and for the whole volume see docs/backup.md"
+        ),
         Snapshot::Adopt(config) => block_on(adopt::run(&config.load()?))?,
     }
     Ok(())

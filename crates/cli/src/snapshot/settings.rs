@@ -11,6 +11,7 @@ use serde::Deserialize;
 #[serde(default, deny_unknown_fields)]
 pub struct SnapshotsTable {
     hold_seconds: f64,
+    #[serde(deserialize_with = "crate::config::read_folder")]
     pub folder: PathBuf,
     pub(super) create: String,
     pub(super) delete: String,

@@ -59,6 +59,7 @@ impl Locking {
             Question::Summary => asker.send(&self.summary()),
             Question::Waits => asker.send(&self.waits()),
             Question::Sample(length) => asker.send(&observer.sample(length).await),
+            Question::Paths(length) => asker.send(&observer.sample_paths(length).await),
             Question::Identify(unknowns) => asker.send(&observer.identify(unknowns).await),
         }
     }

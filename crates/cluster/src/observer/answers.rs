@@ -17,8 +17,10 @@ pub enum Question {
     Waits,
     /// Answered with a [`Sample`], after this long.
     Sample(Duration),
-    /// Answered with [`Identities`]. The only question that leaves the node's own memory.
+    /// Answered with [`Identities`]. This and the next alone leave the node's own memory.
     Identify(Unknowns),
+    /// Answered with [`Paths`], after this long. From level 16.
+    Paths(Duration),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -150,6 +152,9 @@ pub struct Sample {
     pub inodes: Vec<(u64, Activity)>,
     pub programs: Programs,
 }
+
+/// Paths that together stand for all that a node was asked while it was watched.
+pub type Paths = Vec<(String, Activity)>;
 
 /// What has been asked of a node. A read counts all that it asks for, even past a file's end.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -5,6 +5,7 @@
 
 mod actor;
 mod answers;
+mod thinning;
 
 use std::cell::RefCell;
 use std::cmp::Reverse;
@@ -19,13 +20,16 @@ use slab::Slab;
 
 pub use self::actor::Actor;
 pub use self::answers::{
-    Activity, Awaited, Errand, FencingProgress, Histogram, Identities, Load, Process, Program,
-    Programs, Question, Sample, Summary, Totals, Unknowns, Waiting, Waits,
+    Activity, Awaited, Errand, FencingProgress, Histogram, Identities, Load, Paths, Process,
+    Program, Programs, Question, Sample, Summary, Totals, Unknowns, Waiting, Waits,
 };
 
 const OPERATIONS: usize = 64;
 const LONGEST_SAMPLE: Duration = Duration::from_secs(60);
 const MOST_INODES_SAMPLED: usize = 200;
+const MOST_PATHS: usize = 500;
+/// Keeps an answer well inside one frame. A longer path counts for the folders that fit.
+const PATH_BYTES_MAX: usize = 512;
 
 pub type Identifier = Rc<dyn Fn(Unknowns) -> LocalBoxFuture<'static, Identities>>;
 
@@ -165,14 +169,30 @@ impl Observer {
         self.errands.borrow().iter().map(|(_, errand)| errand.clone()).take(limit).collect()
     }
 
-    pub(crate) async fn sample(&self, length: Duration) -> Sample {
-        let hosted = || self.totals.borrow().calls_hosted;
-        let (began, hosted_before) = (now(), hosted());
+    async fn watch(&self, length: Duration) -> Tally {
         let key = self.samples.borrow_mut().insert(Tally::default());
         let watch = Watch { samples: &self.samples, key };
         sleep(length.min(LONGEST_SAMPLE)).await;
-        let Tally { all, inodes, programs } =
-            std::mem::take(&mut self.samples.borrow_mut()[watch.key]);
+        std::mem::take(&mut self.samples.borrow_mut()[watch.key])
+    }
+
+    pub(crate) async fn sample_paths(&self, length: Duration) -> Paths {
+        let all = Vec::from_iter(self.watch(length).await.inodes);
+        let some = thinning::thin_out(all, MOST_PATHS);
+        let inodes = some.iter().map(|it| it.0).collect();
+        let mut paths = self.identify(Unknowns { inodes, threads: Vec::new() }).await.paths;
+        let named = |(inode, activity)| {
+            let mut path: String = paths.remove(&inode)?;
+            path.truncate(path.floor_char_boundary(PATH_BYTES_MAX));
+            Some((path, activity))
+        };
+        some.into_iter().filter_map(named).collect()
+    }
+
+    pub(crate) async fn sample(&self, length: Duration) -> Sample {
+        let hosted = || self.totals.borrow().calls_hosted;
+        let (began, hosted_before) = (now(), hosted());
+        let Tally { all, inodes, programs } = self.watch(length).await;
 
         // Half for the most awaited, and the rest for the most used: a hosted inode has no waits.
         let mut inodes: Vec<_> = inodes.into_iter().collect();

@@ -1,5 +1,7 @@
 //! Reads an unmounted volume through an [`Overlay`], trusting nothing that it finds.
 
+use std::cell::Cell;
+
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use glockworks_disk::{Disk, DiskError};
@@ -100,8 +102,18 @@ impl Reader<'_> {
         sector: &[u8],
         visit: &mut dyn FnMut(Met<'_>),
     ) -> Result<(), DiskError> {
+        self.walk_from(sector, (Key::MIN, &Cell::new(false)), visit).await
+    }
+
+    /// As [`Self::walk`], from the leaf with the key `from` until one in which `has_ended` is set.
+    pub(crate) async fn walk_from(
+        &self,
+        sector: &[u8],
+        (from, has_ended): (Key, &Cell<bool>),
+        visit: &mut dyn FnMut(Met<'_>),
+    ) -> Result<(), DiskError> {
         let (inode, root) = (Inode::view(sector).id(), Node::within(sector, BlockKind::Inode));
-        Walk { reader: *self, inode, visit }.node(root, Bounds::ANY).await
+        Walk { reader: *self, inode, from, has_ended, visit }.node(root, Bounds::ANY).await
     }
 
     /// As [`Self::walk`], for a branch that has been cut off.
@@ -111,7 +123,10 @@ impl Reader<'_> {
         visit: &mut dyn FnMut(Met<'_>),
     ) -> Result<(), DiskError> {
         let block = self.block(branch.place()).await?;
-        Walk { reader: *self, inode: branch.inode, visit }.child(branch, block, Bounds::ANY).await
+        let (from, has_ended) = (Key::MIN, &Cell::new(false));
+        Walk { reader: *self, inode: branch.inode, from, has_ended, visit }
+            .child(branch, block, Bounds::ANY)
+            .await
     }
 }
 
@@ -141,6 +156,8 @@ impl Bounds {
 struct Walk<'a> {
     reader: Reader<'a>,
     inode: u64,
+    from: Key,
+    has_ended: &'a Cell<bool>,
     visit: &'a mut dyn FnMut(Met<'_>),
 }
 
@@ -156,13 +173,16 @@ impl Walk<'_> {
 
     async fn children(&mut self, node: Node<'_>, bounds: Bounds) -> Result<(), DiskError> {
         let (reader, inode) = (self.reader, self.inode);
-        let mut children = stream::iter(0..node.count())
+        let first = (1..node.count()).take_while(|&index| node.key(index) < self.from).count();
+        let mut children = stream::iter(first..node.count())
             .map(async |index| {
                 let branch = node.branch(inode, index);
                 reader.block(branch.place()).await.map(|block| (index, branch, block))
             })
             .buffered(CHILDREN_IN_FLIGHT);
-        while let Some((index, branch, block)) = children.try_next().await? {
+        while !self.has_ended.get()
+            && let Some((index, branch, block)) = children.try_next().await?
+        {
             self.child(branch, block, bounds.of_child(node, index)).await?;
         }
         Ok(())

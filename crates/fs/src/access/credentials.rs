@@ -47,6 +47,7 @@ impl Capabilities {
     pub const DAC_READ_SEARCH: Self = Self(1 << 2);
     pub const FOWNER: Self = Self(1 << 3);
     pub const FSETID: Self = Self(1 << 4);
+    pub const LINUX_IMMUTABLE: Self = Self(1 << 9);
 
     fn include(self, other: Self) -> bool {
         self.0 & other.0 == other.0

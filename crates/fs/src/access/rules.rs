@@ -25,6 +25,10 @@ impl Rights {
     /// For a directory, this is the right to search it.
     pub const EXECUTE: Self = Self(1);
 
+    pub(crate) fn include_writing(self) -> bool {
+        Self::WRITE.are_among(self.0)
+    }
+
     fn are_among(self, bits: u32) -> bool {
         bits & self.0 == self.0
     }
@@ -103,6 +107,13 @@ impl Credentials {
             self.require(file, Error::NotPermitted, || self.acts_as_owner(file))?;
         }
         self.may_access(file, wanted)
+    }
+
+    /// The kernel has asked the same, but only if the flag differed when it looked.
+    pub fn may_set_immutable(&self) -> Result<()> {
+        let is_allowed =
+            self.is_root() || self.has_over_everything(Capabilities::LINUX_IMMUTABLE)?;
+        if is_allowed { Ok(()) } else { Err(Error::NotPermitted) }
     }
 
     /// Returns the bits of the mode that may stay once an access list has been set.

@@ -79,6 +79,7 @@ impl Calls {
             value.map(|value| AccessList::decode(value).ok_or(Error::Invalid)).transpose()?;
         let held = self.locks.lock_exactly(inode, Mode::Exclusive).await?;
         let before = self.protection(&held).await?;
+        self.require_mutable(&held).await?;
         let lasting_bits = caller.may_set_list(&before)?;
         let after = self.node.transact(|change| {
             if !kind.suits(&require_sure(change, inode)?) && list.is_some() {

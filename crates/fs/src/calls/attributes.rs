@@ -279,6 +279,7 @@ impl Calls {
         let held = self.locks.lock_exactly(inode, Mode::Exclusive).await?;
         self.check(caller, &held, |it, file| it.may_use_extended(file, name, Rights::WRITE))
             .await?;
+        self.require_mutable(&held).await?;
         self.node
             .transact(|change| {
                 change.inode(inode)?;

@@ -88,6 +88,8 @@ impl Calls {
         directory: &InodeState,
         child: &InodeState,
     ) -> Attempt<()> {
+        self.require_mutable(directory).await?;
+        self.require_mutable(child).await?;
         if caller.is_root() {
             return Ok(());
         }

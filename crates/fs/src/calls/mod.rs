@@ -5,6 +5,7 @@ pub(crate) mod attributes;
 mod checks;
 pub(crate) mod data;
 mod durability;
+mod immutable;
 pub(crate) mod names;
 pub(crate) mod quotas;
 pub(crate) mod reaper;

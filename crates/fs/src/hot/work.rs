@@ -244,11 +244,12 @@ pub(crate) enum Answer {
 pub(crate) struct Extras {
     born: Option<NonZeroU64>,
     quota_tree: Option<Account>,
+    is_immutable: bool,
 }
 
 impl Extras {
-    fn of(&Attributes { born, quota_tree, .. }: &Attributes) -> Option<Self> {
-        Some(Self { born, quota_tree }).filter(|it| *it != Self::default())
+    fn of(&Attributes { born, quota_tree, is_immutable, .. }: &Attributes) -> Option<Self> {
+        Some(Self { born, quota_tree, is_immutable }).filter(|it| *it != Self::default())
     }
 }
 
@@ -278,8 +279,12 @@ impl Answer {
     }
 
     pub(super) fn unpacked(self) -> Self {
-        let with =
-            |Extras { born, quota_tree }, attributes| Attributes { born, quota_tree, ..attributes };
+        let with = |Extras { born, quota_tree, is_immutable }, attributes| Attributes {
+            born,
+            quota_tree,
+            is_immutable,
+            ..attributes
+        };
         match self {
             Self::SummedLayout(mut layout, sums) => {
                 layout.sums = sums;

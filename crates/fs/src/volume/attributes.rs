@@ -67,7 +67,12 @@ pub(crate) fn attributes_of(inode: &Inode) -> Attributes {
         writers_turn: if is_directory(inode) { 0 } else { inode.writers_turn() },
         born: inode.born(),
         quota_tree: inode.quota_tree(),
+        is_immutable: inode.is_immutable(),
     }
+}
+
+pub(crate) fn require_mutable(inode: Inode) -> Result<Inode, Error> {
+    if inode.is_immutable() { Err(Error::NotPermitted) } else { Ok(inode) }
 }
 
 /// The inode, unless its link count is in doubt, or the reaper has begun to take it apart.
@@ -114,7 +119,7 @@ pub(crate) fn apply(
     inode: InodeId,
     changes: &AttributeChanges,
 ) -> Step<()> {
-    require_sure(change, inode)?;
+    require_mutable(require_sure(change, inode)?)?;
     if changes.user.is_some() {
         change.answer_to_quotas(inode);
     }

@@ -9,7 +9,7 @@ use glockworks_format::extents::{self, Extent};
 use glockworks_format::{inline, sums::Sum};
 use serde::{Deserialize, Serialize};
 
-use super::attributes::{drop_privileges, may_be_running, touch};
+use super::attributes::{drop_privileges, may_be_running, require_mutable, touch};
 use super::clearing::require_zeros_up_to;
 use super::edges::Sectors;
 use super::file::{PAGE, bytes_within, check_growth, pages_of, regular_file};
@@ -219,7 +219,7 @@ pub(crate) fn write_segment(
     inode: InodeId,
     segment: &Segment,
 ) -> Step<()> {
-    let size = regular_file(change, inode)?.size.get();
+    let size = require_mutable(regular_file(change, inode)?)?.size.get();
     let (offset, mut data) = (segment.offset, segment.data.clone());
     if !segment.may_grow {
         if change.search == Search::Always {

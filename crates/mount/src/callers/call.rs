@@ -1,17 +1,19 @@
 //! A request that is owed exactly one reply.
 
 use std::any::Any;
+use std::num::NonZeroU64;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use glockworks_cluster::observer::Errand;
 use glockworks_fs::interface::{Error, InodeId, NewInode, Side};
-use glockworks_fuse::abi::{InHeader, opcode};
+use glockworks_fuse::abi::{AttributesOut, InHeader, opcode};
+use glockworks_fuse::inodes::with_birth;
 use glockworks_fuse::request::Request;
 use glockworks_machine::Machine;
 use glockworks_supervisor::Listing;
 use nix::errno::Errno;
-use zerocopy::{Immutable, IntoBytes};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 /// Fails with `EIO` if it is dropped unanswered, as all are when the node is fenced.
 pub struct Call {
@@ -28,6 +30,10 @@ pub struct Call {
     pub never_syncs: bool,
     /// Given in place of `EIO`, where the kernel would turn that into a lasting verdict.
     pub passing_error: Option<Errno>,
+    /// For a reply with attributes.
+    pub born: Option<NonZeroU64>,
+    /// It came as a `STATX`. The kernel treats that as it does a `GETATTR`, so all but its reply is one here.
+    asks_for_birth: bool,
     is_owed: bool,
 }
 
@@ -52,8 +58,14 @@ impl From<Errno> for Failure {
 }
 
 impl Call {
-    pub fn new(request: Request, inode: InodeId, machine: Rc<dyn Machine>) -> Self {
+    pub fn new(mut request: Request, inode: InodeId, machine: Rc<dyn Machine>) -> Self {
+        let asks_for_birth = request.header.opcode == opcode::STATX;
+        if asks_for_birth {
+            request.header.opcode = opcode::GETATTR;
+        }
         Self {
+            born: None,
+            asks_for_birth,
             passing_error: request.passing_error(),
             request,
             inode,
@@ -87,10 +99,10 @@ impl Call {
     }
 
     pub fn is_about_the_inode_itself(&self) -> bool {
-        use opcode::{FSYNCDIR, GETXATTR, LISTXATTR, REMOVEXATTR, SETATTR, SETXATTR};
+        use opcode::{FSYNCDIR, GETXATTR, IOCTL, LISTXATTR, REMOVEXATTR, SETATTR, SETXATTR};
         matches!(
             self.request.header.opcode,
-            FSYNCDIR | GETXATTR | LISTXATTR | REMOVEXATTR | SETATTR | SETXATTR
+            FSYNCDIR | GETXATTR | IOCTL | LISTXATTR | REMOVEXATTR | SETATTR | SETXATTR
         )
     }
 
@@ -125,6 +137,10 @@ impl Call {
             self.fail(error);
         }
         let unique = self.request.header.unique;
+        let plain = self.asks_for_birth.then(|| AttributesOut::read_from_bytes(first));
+        let longer = plain
+            .map(|it| Box::new(with_birth(it.expect("a `GETATTR` gets attributes"), self.born)));
+        let first = longer.as_deref().map_or(first, IntoBytes::as_bytes);
         std::mem::take(&mut self.is_owed) && self.machine.reply(unique, first, second).is_ok()
     }
 

@@ -89,6 +89,7 @@ impl Volume {
             contents_version: 0,
             writers_turn: 0,
             quota_tree: None,
+            is_immutable: false,
         };
         let (data, names, holders) = Default::default();
         self.0

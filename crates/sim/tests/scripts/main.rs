@@ -21,6 +21,7 @@ mod going_back;
 mod growing;
 mod guesses;
 mod hostile_peers;
+mod immutable;
 mod late_replies;
 mod late_writes;
 mod libraries;

@@ -5,13 +5,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::future::join;
+use futures::future::join3;
 use glockworks_cluster::Incarnation;
-use glockworks_cluster::observer::{Activity, Question, Sample};
+use glockworks_cluster::observer::{Activity, Paths, Question, Sample};
+use glockworks_net::LEVEL_OF_0_7;
 use glockworks_runtime::sleep;
 use nix::unistd::User;
 use serde::Serialize;
 
+use super::folders::add_up;
 use crate::inspect::asking::Asker;
 use crate::inspect::contention::Contended;
 use crate::inspect::snapshot::Snapshot;
@@ -35,6 +37,7 @@ pub struct Frame {
     pub seconds: f64,
     pub total: Rates,
     pub paths: Vec<PathRow>,
+    pub folders: Vec<FolderRow>,
     pub nodes: Vec<NodeRow>,
     pub programs: Vec<ProgramRow>,
     pub stuck: Vec<Contended>,
@@ -60,6 +63,15 @@ pub struct PathRow {
     pub path: Option<String>,
     pub host: Option<String>,
     /// How many nodes had it among their busiest.
+    pub nodes: usize,
+    #[serde(flatten)]
+    pub rates: Rates,
+}
+
+/// With all that is beneath it.
+#[derive(Serialize)]
+pub struct FolderRow {
+    pub path: String,
     pub nodes: usize,
     #[serde(flatten)]
     pub rates: Rates,
@@ -121,7 +133,9 @@ impl Frame {
             sleep(interval).await;
             Snapshot::take(asker, view.clone()).await
         };
-        let (samples, mut snapshot) = join(samples, at_the_end).await;
+        let question = |_| (view.level >= LEVEL_OF_0_7).then_some(Question::Paths(interval));
+        let (samples, used, mut snapshot) =
+            join3(samples, asker.members::<Paths>(&view, question), at_the_end).await;
 
         let mut total = Activity::default();
         let mut inodes = BTreeMap::<u64, (Activity, Vec<Incarnation>)>::new();
@@ -172,7 +186,13 @@ impl Frame {
             nodes,
             rates: Rates::new(sum, took),
         });
+        let folders = add_up(used.values()).into_iter().map(|(path, sum, nodes)| FolderRow {
+            path: path.to_owned(),
+            nodes,
+            rates: Rates::new(sum, took),
+        });
         Ok(Self {
+            folders: folders.collect(),
             programs: programs.collect(),
             seconds: took.as_secs_f64(),
             total: Rates::new(total, took),
@@ -185,6 +205,7 @@ impl Frame {
 
     pub fn sort(&mut self, order: Order) {
         self.paths.sort_by_key(|row| row.rates.rank(order));
+        self.folders.sort_by_key(|row| row.rates.rank(order));
         self.programs.sort_by_key(|row| row.rates.rank(order));
         self.nodes.sort_by_cached_key(|row| (row.rates.rank(order), natural_order(&row.node)));
     }

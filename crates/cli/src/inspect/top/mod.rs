@@ -3,6 +3,7 @@
 //! The nodes count by inode only while a question from here is open, so nothing is left running
 //! when this command ends, however it ends.
 
+mod folders;
 mod frame;
 mod screen;
 

@@ -145,6 +145,8 @@ pub fn lay_out(frame: &Frame, height: usize) -> Vec<(Tone, String)> {
 
     // Each table also takes a blank line and a heading.
     let room = height.saturating_sub(lines.len() + 6);
+    let folders = &frame.folders[..frame.folders.len().min((room / 3).saturating_sub(2))];
+    let room = room - if folders.is_empty() { 0 } else { folders.len() + 2 };
     let programs = &frame.programs[..frame.programs.len().min(room / 3)];
     let room = room - programs.len();
     let node_rows = nodes.min((room / 3).max(room.saturating_sub(frame.paths.len())));
@@ -158,6 +160,17 @@ pub fn lay_out(frame: &Frame, height: usize) -> Vec<(Tone, String)> {
     });
     let heading = [">CALLS/S", ">HANDOFFS", ">WAITED/S", ">LONGEST", ">NODES", "HOST", "PATH"];
     add_table(&mut lines, table(heading, rows));
+
+    if !folders.is_empty() {
+        let rows = folders.iter().map(|row| {
+            let ([calls, _, _, waited, _], [read, written]) = (cells(row.rates), sizes(row.rates));
+            [calls, read, written, waited, row.nodes.to_string(), shortened(&row.path)]
+        });
+        add_table(
+            &mut lines,
+            table([">CALLS/S", ">READ", ">WROTE", ">WAITED/S", ">NODES", "FOLDER"], rows),
+        );
+    }
 
     let rows = frame.nodes[..node_rows].iter().map(|row| {
         let [calls, handoffs, _, waited, longest] = cells(row.rates);

@@ -12,7 +12,7 @@ use crate::interface::{DueOpen, Error, InodeId, LossTally, Opened, Result};
 use crate::node::lock_of;
 use crate::setback::Attempt;
 use crate::volume::View;
-use crate::volume::attributes::now;
+use crate::volume::attributes::{now, require_mutable};
 use crate::volume::opens::is_open_due;
 
 impl Data {
@@ -27,6 +27,9 @@ impl Data {
         let opened = self.node.inspect_at_once(|reading| {
             let stored = reading.inode(inode)?;
             let (size, due) = self.size_and_due_open(&stored)?;
+            if wanted.include_writing() {
+                require_mutable(stored)?;
+            }
             check_stored(caller, &stored, |caller, file| caller.may_access(file, wanted))?;
             Ok(Opened {
                 contended: false,
@@ -69,6 +72,9 @@ impl Data {
                 self.size_and_due_open(&stored.await?)?
             }
         };
+        if wanted.include_writing() {
+            self.calls.require_mutable(&held).await?;
+        }
         self.calls.check(caller, &held, |caller, file| caller.may_access(file, wanted)).await?;
         // Another node may have reported a hot file's losses since its host was last asked.
         let is_current = |it: &LossTally| !held.is_deferred() || it.told == it.counts;

@@ -12,7 +12,7 @@ use crate::coherence::Held;
 use crate::interface::{Error, InodeId, PAGE_BYTES, Result, SizeHold, SpaceChange};
 use crate::node::lock_of;
 use crate::setback::Attempt;
-use crate::volume::attributes::now;
+use crate::volume::attributes::{now, require_mutable};
 use crate::volume::clearing::{Method, clear_some};
 use crate::volume::file::{SIZE_MAX, regular_file};
 use crate::volume::losses::keep_advances_for_good;
@@ -53,6 +53,7 @@ impl Data {
             self.allocate(inode, pages.clone(), None, stamp).await?;
         }
         let held = self.locks.lock_exactly(inode, Mode::Exclusive).await?;
+        self.calls.require_mutable(&held).await?;
         self.hosts.prepare_to_change(&held, pages.clone()).await?;
         self.rehearse_clearing(inode, &bytes, kind).await?;
         if is_zeroing {
@@ -81,7 +82,7 @@ impl Data {
             };
             let step = self.hosts.transact_resizing(held, |change| {
                 keep_advances_for_good(change, inode)?;
-                if regular_file(change, inode)?.quota_tree().is_some() {
+                if require_mutable(regular_file(change, inode)?)?.quota_tree().is_some() {
                     change.inode_mut(inode)?.note_room_kept();
                     change.answer_to_quotas(inode);
                 }

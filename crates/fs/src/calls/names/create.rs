@@ -57,6 +57,9 @@ async fn judge(
     directory: &InodeState,
     new: &NewInode,
 ) -> Attempt<Result<Heir, Error>> {
+    if names.calls.seen_under_lock(directory).await?.is_immutable {
+        return Ok(Err(Error::NotPermitted));
+    }
     let above = names.calls.permissions(caller, directory).await?;
     let default = names.calls.stored_list(directory, &above, ListKind::Default).await?;
     Ok(caller.may_create(&above, new).map(|new| Heir::new(new, default)))
@@ -279,6 +282,14 @@ impl Names {
         if let Err(refusal) = caller.may_link(&file).and_then(|()| caller.may_change_names(&above))
         {
             return Err(self.explain_refusal(caller, directory, name, refusal).await?.into());
+        }
+        for state in [directory, locks.get(inode)] {
+            if self.calls.seen_under_lock(state).await?.is_immutable {
+                return Err(self
+                    .explain_refusal(caller, directory, name, Error::NotPermitted)
+                    .await?
+                    .into());
+            }
         }
         if Borders::may_matter(&self.calls) {
             Box::pin(borders.admit_link(&self.calls, &locks, locks.get(inode))).await?;

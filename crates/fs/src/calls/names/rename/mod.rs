@@ -117,6 +117,7 @@ impl Names {
                 self.calls.check_removal(caller, locks.get(to.0), locks.get(other.inode)).await?
             }
             None => {
+                self.calls.require_mutable(locks.get(to.0)).await?;
                 self.calls.check(caller, locks.get(to.0), Credentials::may_change_names).await?
             }
         }
