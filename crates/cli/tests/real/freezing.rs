@@ -26,13 +26,13 @@ fn not_even_root_changes_an_immutable_file_or_folder_on_any_node_or_after_a_cras
     mapping[1] = b'b';
     assert!(mapping.flush().is_err());
     drop((writer, mapping, mapped));
+    assert!(xattr::set(farm.on(1, "v1/scene"), "user.a", b"b").is_err());
     for script in [
         "echo x >>v1/scene",
         "truncate -s 0 v1/scene",
         "chmod 600 v1/scene",
         "chown 7 v1/scene",
         "touch -c -d yesterday v1/scene",
-        "setfattr -n user.a -v b v1/scene",
         "setfacl -m u:7:r v1/scene",
         "ln v1/scene link",
         "rm -f v1/scene",

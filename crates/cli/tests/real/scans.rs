@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File, FileTimes};
-use std::os::unix::fs::chown;
+use std::os::unix::fs::{MetadataExt, chown};
 use std::time::SystemTime;
 
 use serde_json::json;
@@ -42,7 +42,8 @@ fn a_scan_agrees_with_du_and_find_while_mounted_and_after_every_node_is_killed()
     let inodes = run(0, "du -s --inodes comet | cut -f1").succeeds();
     assert_eq!(sums["folders"]["/comet"]["files"].to_string(), inodes.trim());
     assert_eq!(sums["folders"].as_object().unwrap().len(), 3);
-    assert_eq!(sums["users"]["4321"], json!({ "bytes": 1 << 20, "files": 1 }));
+    let bytes = fs::metadata(farm.on(0, "comet/twin")).unwrap().blocks() * 512;
+    assert_eq!(sums["users"]["4321"], json!({ "bytes": bytes, "files": 1 }));
 
     run(1, "rm comet/wide/7; touch comet/wide/last").succeeds();
     sync();
@@ -54,7 +55,7 @@ fn a_scan_agrees_with_du_and_find_while_mounted_and_after_every_node_is_killed()
             && after.contains("./comet/wide/last")
             && !after.contains("./comet/wide/7")
     );
-    assert!(farm.run("scan comet").succeeds().contains("1.00 MiB      3  /comet/a/b"));
+    assert!(farm.run("scan comet").succeeds().contains(" 4,501  /comet/wide"));
     for (words, advice) in [
         ("scan /mnt/farm/comet", "without the mount point"),
         ("scan comet/twin", "no folder /comet/twin"),

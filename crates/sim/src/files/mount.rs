@@ -1,7 +1,7 @@
 //! One incarnation's mount, as the workloads outside its process see it.
 
-use std::cell::Cell;
-use std::rc::Rc;
+use std::cell::{Cell, OnceCell};
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use glockworks_cluster::{Incarnation, Member};
@@ -41,6 +41,8 @@ pub struct Mount {
     farm: Rc<Farm>,
     ventures: Rc<Ventures>,
     above: Above,
+    /// Under a real mount. It must not outlive its process.
+    filesystem: OnceCell<Weak<Filesystem>>,
     calls_under_way: Cell<usize>,
     is_up: Cell<bool>,
     /// How long a call may wait for room, with no fault.
@@ -91,6 +93,8 @@ impl Mount {
         let translator = Translator::new(kernel, filesystem.root(), places, Rc::clone(&exposure));
         let mount =
             Self::announce(simulation, life, Above::Linux(Rc::clone(&translator)), &filesystem);
+        let beneath = Rc::new(filesystem.clone());
+        mount.filesystem.get_or_init(|| Rc::downgrade(&beneath));
         let stores_lost = daemon.stores_lost();
         let end_programs = async {
             tokio::select! {
@@ -166,6 +170,7 @@ impl Mount {
             farm,
             ventures: Rc::clone(&simulation.ventures),
             above,
+            filesystem: OnceCell::new(),
             calls_under_way,
             is_up,
             wait_for_space,
@@ -258,8 +263,14 @@ impl Mount {
         &self,
         work: impl AsyncFnOnce(&Filesystem) -> T + 'static,
     ) -> T {
-        let kernel = Rc::clone(self.stand_in());
-        let work = async move { work(kernel.filesystem()).await };
+        let filesystem = match &self.above {
+            Above::StandIn(kernel) => kernel.filesystem().clone(),
+            Above::Linux(_) => {
+                let beneath = self.filesystem.get().and_then(Weak::upgrade);
+                Filesystem::clone(&beneath.expect("the node has died"))
+            }
+        };
+        let work = async move { work(&filesystem).await };
         world().run_in(self.life.process, work).await.expect("the node has died")
     }
 
