@@ -33,6 +33,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Fencing in two stages](fencing-in-two-stages.md): which of a dead node's locks need no proof, and how the masters know
 - [Finding a lost lock's holders exactly](finding-holders-exactly.md)
 - [A link's health is its progress](health-is-progress.md)
+- [Hiding ends exactly](hiding-ends-exactly.md): why no call returns the size that hides a fenced node's ends, and why its programs still live
 - [Leases from the disk](leases-from-the-disk.md)
 - [No lock leaves a machine that has power](no-lock-leaves-a-machine-with-power.md)
 - [No lock moves without proof](no-lock-moves-without-proof.md): what a farm with no fence agent waits for, and why a lapse hides no ends
@@ -57,6 +58,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [The store's processor time](the-stores-processor-time.md)
 - [The store's threads, and their priority](the-stores-threads.md)
 - [Which cryptography, and how it is fed](tls-provider.md)
+- [What the store writes, and what a commit waits for](what-the-store-writes.md): why the store wrote 2.7 times the job's data, long writes that were logged by mistake, and what a forced write waits for
 
 **On disk**
 - [A witness for each group](a-witness-for-each-group.md)
@@ -188,6 +190,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Streaming one file](streaming-one-file.md)
 - [Syncing a tile by its pages' locks](syncing-a-tile.md): why release 0.6.0 collapsed at the peak
 - [The first second, again](the-first-second.md): what a cold node does in its first tasks, and what was cured
+- [The path of a byte](the-path-of-a-byte.md): every copy and checksum between the store's page cache and the kernel; TLS records of our own; what the event loop could still save
 - [The peak, as the hot path was redesigned](the-peak-after-the-redesign.md): every run at full size while the hot path was redesigned, and where a task's time then went
 - [The thin path](thin-path.md)
 - [Tiles in a backlog](tiles-in-a-backlog.md): three cures that lost, and what is left
@@ -257,15 +260,12 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
 - [A replica of the disk that lags by a moment is believed after a crash of everything](bugs/recent-replica-of-disk-believed.md)
 - [An `msync` of a job's own pages hides another node's loss in them](bugs/shared-page-hides-loss.md)
-- [A punch can wipe the store of a mapper that it does not find](bugs/unseen-mapper-loses-store-to-punch.md)
 
 **Two holders of one lock**
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
 
 **Stale or wrong data**
-- [Before Linux 6.16, the daemon opens a mapped file](bugs/daemon-opens-mapped-file.md)
 - [A failed append reaches `sendfile` late](bugs/failed-append-reaches-sendfile-late.md)
-- [With no fence agent, a fenced node's kernel goes by a false size](bugs/fenced-node-shows-false-size.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
 - [`FIONREAD` counts from an old size during another node's truncate](bugs/fionread-beside-truncate.md)
 - [`getcwd` gives `ENOENT`, and mounts beneath a directory are detached](bugs/getcwd-fails-beside-moves.md)
@@ -348,6 +348,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A call gives `EIO` before its 25 s](bugs/early-eio-in-outage.md)
 - [A damaged group map, or an outage of reads, can give a false `ENOSPC`](bugs/false-enospc-beside-damage.md)
 - [A write through an `io_uring` at 2^62 gives `EFBIG`](bugs/far-ring-write-gives-efbig.md)
+- [With no fence agent, an append fails on a fenced node](bugs/fenced-node-fails-appends.md)
 - [A lone mapper's first fault waits for the disk](bugs/first-fault-waits-for-disk.md)
 - [A full `/run` fails changes and locks](bugs/full-run-refuses-changes.md)
 - [A write gives `ENOSPC` though it has room](bugs/full-store-refuses-allocated-space.md)
@@ -467,6 +468,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`grow` blanked the map that guards live groups, so a second `grow` wiped them](bugs/cut-growth-wipes-live-groups.md)
 - [A lock moves some 20 s before its holder on a cut-off node is killed](bugs/cut-off-holder-dies-late.md)
 - [A daemon that has given up root goes on after it has lost its lock](bugs/daemon-escapes-lost-lock.md)
+- [Watchers heard of the daemon's own opens](bugs/daemon-opens-mapped-file.md)
 - [A backup with a damaged journal can be neither adopted nor repaired](bugs/damaged-backup-cannot-be-adopted.md)
 - [A damaged journal header kept a dead member from being recovered](bugs/damaged-header-stops-replay.md)
 - [One bad bit in the group map made an empty volume full](bugs/damaged-map-gives-enospc.md)
@@ -524,6 +526,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [After a gateway is fenced, a file can give NFSv3 clients `EIO` for good](bugs/fenced-gateway-fails-file-for-good.md)
 - [`linkat` gave `ESTALE` through the handle of a file that was freed during a fencing](bugs/fenced-link-gives-estale.md)
 - [A node that was fenced keeps an old owner and list](bugs/fenced-node-keeps-old-list.md)
+- [With no fence agent, a `stat` or `SEEK_END` on a failing node gives 2^62](bugs/fenced-node-shows-false-size.md)
 - [`linkat` still gave `ESTALE` after a fencing, through `O_PATH` or into a removed directory](bugs/fenced-path-link-gives-estale.md)
 - [A program ran the bytes that were written over it while its node was fenced](bugs/fenced-program-runs-new-bytes.md)
 - [A rename gave `ESTALE` as its node was fenced](bugs/fenced-rename-gives-estale.md)
@@ -998,6 +1001,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A removal that was not recognised was refused by a new mode and an old name](bugs/unrecognised-removal-is-refused.md)
 - [With no descriptors left, a read into a mapping was lost in silence](bugs/unretained-page-loses-read.md)
 - [A fencing never ends if its node missed the rescan of a grown device](bugs/unscanned-node-blocks-fencing.md)
+- [A punch wiped the store of a mapper that it did not find](bugs/unseen-mapper-loses-store-to-punch.md): a clear error
 - [A store that is still getting its checksums could give a torn sector](bugs/unsummed-read-is-torn.md)
 - [Other users can read three files in the folder of `up`](bugs/up-leaves-readable-files.md)
 - [`glockworks up` fails after 90 s while a master is drained](bugs/up-waits-for-drained-master.md)
