@@ -1524,3 +1524,12 @@ This is a model's reading, up to 57dd9180. It had written none of these. It ran 
 | Change | Why |
 |---|---|
 | `a_revoked_machine_is_shut_out_for_good…` waits until `status` names the machine only as absent. It waited until it was not named | Out of date, and it failed every time. The new form also fails if `status` itself does. It was not read independently |
+
+## With quotas
+
+None of these was read independently.
+
+| Change | Why |
+|---|---|
+| `bad_input`, `snapshots` and `typed-configuration-is-refused` write another cluster's id with all 32 digits | A shorter one is now refused as mistyped, which `bad_input` also checks. Their verdicts are the same |
+| The real tests of quotas allow a block or two less than a round size, and `ENOSPC` from `msync` | They were first written before files had checksums, whose blocks count, and before the record of losses |

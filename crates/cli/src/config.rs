@@ -261,7 +261,7 @@ fn explain(complaint: &str, marked: &str) -> String {
         _ if complaint.contains("; ") => return complaint.to_owned(),
         "duplicate key" => {
             return format!(
-                "{marked} is there already; keep one, and move the other's settings to it"
+                "duplicate key: {marked} is there already; keep one, and move the other's settings to it"
             );
         }
         "invalid type: map, expected a string" => {

@@ -17,7 +17,7 @@ until(lambda: os.statvfs("/run/farm").f_blocks * 4096 > 1.5 * 2**30)
 gw("certify", "--config", DIR, "render-07", "/dev/shm/render-07").check_returncode()
 wrong = [line for line in ['address = "nas"', '["boss", "192.0.2.3"]', '["boss:7500"]', 'size = "1536M"'] if line not in open("/dev/shm/render-07/cluster.toml").read()]
 for n, (mistake, advice) in enumerate([("cp ../other/tls/* tls", "certificate"), ("sed -i 's/^tls = .*/tls = false/' cluster.toml", "`tls`"),
-                                       ("sed -i 's/^cluster_id = .*/cluster_id = \"1\"/' cluster.toml", "cluster_id")]):
+                                       ("sed -i 's/^cluster_id = .*/cluster_id = \"00000000000000000000000000000001\"/' cluster.toml", "cluster_id")]):
     sh(f"mkdir /dev/shm/{n} && cd /dev/shm/{n} && cp -a {DIR}/cluster.toml {DIR}/tls . && {mistake}")
     print(said := status(f"/dev/shm/{n}"))
     wrong += [mistake] * (not said.startswith("Refused") or advice not in said)

@@ -186,7 +186,7 @@ fn snapshots_of_a_device_have_all_that_was_synced() {
 
     fs::write(
         farm.path("other.toml"),
-        config.replace(&format!("{:032x}", farm.config().cluster_id), "7"),
+        config.replace(&format!("{:032x}", farm.config().cluster_id), &format!("{:032x}", 7)),
     )
     .unwrap();
     let mut adopt = glockworks("snapshot adopt --config other.toml");
