@@ -24,7 +24,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message<W> {
     Call(Call<W>),
-    /// For every node. Its answer is empty.
+    /// For each node that knows the inode. Its answer is empty.
     ProtectionChanged(InodeId),
     /// For a watcher, which answers with a [`Word`].
     Grown(Growth),
@@ -72,6 +72,8 @@ pub(crate) enum Message<W> {
     /// granted. From level 16.
     Deputise(SplitId, Vec<NameKey>),
     Reserve(SplitId, NameKey),
+    /// As `Count`, for the elder, which answers for every node. From level 16.
+    CountAll(Vec<InodeId>),
     /// The answer is the receiver's own table, if that is newer. These four are from level 16.
     Quotas(Table),
     /// For the treasurer of [allowances](super::allowances).

@@ -2,6 +2,7 @@
 //!
 //! After each, everything is deleted, the space must come back, and fsck must find nothing.
 
+mod audiences;
 mod bad_links;
 mod births;
 mod bridges;
@@ -22,6 +23,7 @@ mod growing;
 mod guesses;
 mod hostile_peers;
 mod immutable;
+mod laggards;
 mod late_replies;
 mod late_writes;
 mod libraries;

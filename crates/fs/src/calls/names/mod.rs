@@ -18,6 +18,7 @@ mod scout;
 use std::rc::Rc;
 
 use self::keeping::LatestTurn;
+use self::scout::LatestWalk;
 use super::Calls;
 use crate::coherence::LockSet;
 use crate::coherence::Locks;
@@ -40,6 +41,7 @@ pub(crate) struct Names {
     pub(crate) hosts: Rc<Hosts>,
     pub(crate) calls: Rc<Calls>,
     latest_turn: LatestTurn,
+    latest_walk: LatestWalk,
 }
 
 impl Names {
@@ -51,6 +53,7 @@ impl Names {
             hosts: Rc::clone(&calls.hosts),
             calls,
             latest_turn: Default::default(),
+            latest_walk: Default::default(),
         }
     }
 
