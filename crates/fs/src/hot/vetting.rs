@@ -106,7 +106,6 @@ impl Message<Work> {
             | Self::ReportTail(inode)
             | Self::Durable { inode, .. }
             | Self::Shrunk(inode)
-            | Self::Adopt(inode)
             | Self::Unwalked(_, inode)
             | Self::SendStores(inode)
             | Self::ReportStores(inode)
