@@ -141,6 +141,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [An NFS or SMB server's changes](an-nfs-servers-changes.md): why each is committed before its reply, and how the node knows the server
 - [Attacking as an ordinary user](attacking-as-an-ordinary-user.md): a second attack, by somebody who wrote none of the code
 - [Changes that land twice, late, or in the wrong place](changes-that-land-twice-or-late.md)
+- [Copying within the volume](copying-within-the-volume.md): not built: why `copy_file_range` is left to the kernel
 - [A volume gains features while it is in use](gaining-features-in-use.md)
 - [Handing a mount over](handing-a-mount-over.md): built but not merged: how `glockworks restart` replaces a daemon while programs keep their files and locks
 - [Locks on directories](locks-on-directories.md)
@@ -150,7 +151,8 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [One writing side](one-writing-side.md): why a folder is written by the farm or by one gateway, and never by both
 - [Protocol levels](protocol-levels.md): how two releases share a cluster, and why an operator raises the level
 - [Quotas and restarts: two designs that are not built](quotas-and-restarts-unbuilt.md): designs for quotas and for handing a mount to a new daemon, neither of which is built
-- [Quotas](quotas.md): built but not merged: how quotas are counted without a lock, shared among nodes, and put on a tree that is in use
+- [Quotas](quotas.md): how quotas are counted without a lock, shared among nodes, and put on a tree that is in use
+- [Scanning the disk](scanning-the-disk.md): adding up a volume without its locks and in bounded memory, and `top` by folder
 - [What a request leaves out](what-a-request-leaves-out.md): `RWF_APPEND`, and reads into mappings
 - [What an ordinary user could do](what-an-ordinary-user-could-do.md)
 - [Who is hammering the storage](who-is-hammering.md): calls and bytes for each user and program
