@@ -1532,6 +1532,14 @@ This is a model's reading, up to 57dd9180. It had written none of these. It ran 
 | `failed-append-reaches-sendfile-late` has a reader on each node, and each must get the true size back | Stricter. It guards a fix now, and still fails on the build before it |
 | `crashed-host-leaves-old-end` also looks at the kernel's size on the reader that was told | Its append no longer happens, so the old verdict alone would have been idle |
 | `tails::checks` records an append before it asks whether that may be early | It follows the code. The verdicts are the same |
+## With quotas
+
+None of these was read independently.
+
+| Change | Why |
+|---|---|
+| `bad_input`, `snapshots` and `typed-configuration-is-refused` write another cluster's id with all 32 digits | A shorter one is now refused as mistyped, which `bad_input` also checks. Their verdicts are the same |
+| The real tests of quotas allow a block or two less than a round size, and `ENOSPC` from `msync` | They were first written before files had checksums, whose blocks count, and before the record of losses |
 ## With the end of fosters
 
 | Change | Why |

@@ -300,7 +300,7 @@ impl<'a> Site<'a> {
         if self.hosts.sizes.tells_first() {
             let size = watchers.greatest_size().max(file.size);
             watchers.join(self.caller, word, size);
-            return Ok(Answer::Joined(file.born, file, word.interest, size));
+            return Ok(Answer::Joined(None, file, word.interest, size));
         }
         let mut uncommitted = deferred.tails.uncommitted.borrow_mut();
         let tail = match word.interest {

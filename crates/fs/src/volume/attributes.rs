@@ -45,7 +45,7 @@ pub(crate) fn may_be_running(inode: &Inode) -> bool {
 pub(crate) fn attributes_of(inode: &Inode) -> Attributes {
     let time =
         |time: Time| Timestamp { seconds: time.seconds.get(), nanoseconds: time.nanoseconds.get() };
-    let allocated_bytes = inode.blocks.get().saturating_mul(BLOCK_BYTES);
+    let allocated_bytes = inode.charged_blocks().saturating_mul(BLOCK_BYTES);
     Attributes {
         inode: InodeId(inode.id()),
         parent: is_directory(inode).then(|| InodeId(inode.parent.get())),
@@ -59,14 +59,20 @@ pub(crate) fn attributes_of(inode: &Inode) -> Attributes {
         device: inode.device.get(),
         size: if is_directory(inode) { allocated_bytes.max(BLOCK_BYTES) } else { inode.size.get() },
         // Some programs take a file with no blocks to be all holes, but its bytes may be inline.
-        allocated_bytes: allocated_bytes.max(inode.size.get().min(1) * 512),
+        allocated_bytes: allocated_bytes.max(inode.bytes().min(1) * 512),
         accessed: time(inode.accessed),
         modified: time(inode.modified),
         changed: time(inode.changed),
         contents_version: inode.contents_version(),
         writers_turn: if is_directory(inode) { 0 } else { inode.writers_turn() },
         born: inode.born(),
+        quota_tree: inode.quota_tree(),
+        is_immutable: inode.is_immutable(),
     }
+}
+
+pub(crate) fn require_mutable(inode: Inode) -> Result<Inode, Error> {
+    if inode.is_immutable() { Err(Error::NotPermitted) } else { Ok(inode) }
 }
 
 /// The inode, unless its link count is in doubt, or the reaper has begun to take it apart.
@@ -100,7 +106,7 @@ pub(crate) fn change_hosted(
 ) -> Step<()> {
     let stored = require_sure(change, inode)?;
     let changes_access = changes.permissions.or(changes.user).or(changes.group).is_some();
-    let (old, new) = (stored.size.get(), changes.size.unwrap_or(stored.size.get()));
+    let (old, new) = (stored.bytes(), changes.size.unwrap_or(stored.bytes()));
     if new < old || changes_access || sets_a_date(changes) && !is_directory(&stored) {
         return Err(Setback::Changed.into());
     }
@@ -113,7 +119,10 @@ pub(crate) fn apply(
     inode: InodeId,
     changes: &AttributeChanges,
 ) -> Step<()> {
-    require_sure(change, inode)?;
+    require_mutable(require_sure(change, inode)?)?;
+    if changes.user.is_some() {
+        change.answer_to_quotas(inode);
+    }
     if let Some(size) = changes.size {
         touch(change.inode_mut(inode)?);
         if size < change.inode(inode)?.size.get() {

@@ -88,6 +88,8 @@ impl Volume {
             changed: time,
             contents_version: 0,
             writers_turn: 0,
+            quota_tree: None,
+            is_immutable: false,
         };
         let (data, names, holders) = Default::default();
         self.0
