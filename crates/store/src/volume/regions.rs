@@ -167,3 +167,48 @@ impl Regions {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    const PLACE: Place = Place { file: 0, offset: 0 };
+
+    fn begin_direct(regions: &Regions, range: Range<u64>) -> Option<Route> {
+        let logged = (&Pending::default(), 7);
+        regions.try_begin_unlogged(PLACE, &range, Route::Direct, logged, || 0).map(|it| it.0)
+    }
+
+    #[test]
+    fn a_logged_write_waits_for_a_long_one_only_if_they_overlap() {
+        let regions = Regions::default();
+        assert_eq!(begin_direct(&regions, 10..20), Some(Route::Direct));
+        assert!(regions.begin_logged(PLACE, &(20..21)).now_or_never().is_some());
+        assert_eq!(regions.limit_checkpoint(100), 7, "the neighbour could reach the page cache");
+        let mut overlapping = pin!(regions.begin_logged(PLACE, &(19..20)));
+        regions.note_landing(&(10..20));
+        assert!(overlapping.as_mut().now_or_never().is_none());
+        regions.end_unlogged(PLACE, &(10..20));
+        assert!(overlapping.now_or_never().is_some());
+    }
+
+    #[test]
+    fn a_long_write_keeps_off_what_is_being_logged_and_is_cached_beside_it() {
+        let regions = Regions::default();
+        assert_eq!(begin_direct(&regions, 30..40), Some(Route::Direct));
+        regions.begin_logged(PLACE, &(0..1)).now_or_never().unwrap();
+        assert_eq!(begin_direct(&regions, 1..10), None, "neither route is safe");
+        regions.end_unlogged(PLACE, &(30..40));
+        regions.begin_discard(&(20..21));
+        assert_eq!([0..10, 20..30].map(|range| begin_direct(&regions, range)), [None; 2]);
+        regions.end_logged(PLACE, &(0..1), 5);
+        assert_eq!(begin_direct(&regions, 1..10), Some(Route::ThroughCache));
+        regions.end_unlogged(PLACE, &(1..10));
+        regions.retire(5);
+        assert_eq!(begin_direct(&regions, 1..10), Some(Route::Direct));
+    }
+}
