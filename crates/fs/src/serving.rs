@@ -85,6 +85,9 @@ pub(crate) fn start_serving(reaper: &Rc<Reaper>) {
                 (Some(reaper), Ok(Message::Count(orphans))) => {
                     return encode(&reaper.answer_census(orphans).await);
                 }
+                (Some(reaper), Ok(Message::CountAll(orphans))) => {
+                    return encode(&Box::pin(reaper.count_for_another(orphans)).await);
+                }
                 (Some(reaper), Ok(Message::Recall(recall))) => {
                     return encode(
                         &Box::pin(reaper.hosts.claims.recaller.answer(&reaper.hosts, recall)).await,
@@ -92,9 +95,6 @@ pub(crate) fn start_serving(reaper: &Rc<Reaper>) {
                 }
                 (Some(reaper), Ok(Message::ReadChunk(inode, bytes))) => {
                     return encode(&Box::pin(reaper.peers.read_as_home(inode, bytes)).await);
-                }
-                (Some(node), Ok(Message::Adopt(inode))) => {
-                    return encode(&Box::pin(node.hosts.adopt(inode)).await);
                 }
                 (Some(reaper), Ok(Message::Deputise(split, taken))) => {
                     return encode(&reaper.hosts.claims.deputy.begin(

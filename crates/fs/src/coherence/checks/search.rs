@@ -121,6 +121,23 @@ impl Drop for Holder {
     }
 }
 
+/// Dropping it before it has its outcome withdraws the request, or gives back its grant.
+struct Waiter(Node, LockId, Ticket);
+
+impl Drop for Waiter {
+    fn drop(&mut self) {
+        let (Self(node, lock, ticket), cluster) = (&*self, &self.0.cluster);
+        let key = (node.index, *ticket);
+        if matches!(cluster.borrow().waits.get(&key), Some((_, None))) {
+            node.drive(|client| client.cancel(*lock, *ticket, NOW));
+        }
+        let wait = cluster.borrow_mut().waits.remove(&key);
+        if matches!(wait, Some((_, Some(true)))) {
+            drop(Holder(node.clone(), *lock));
+        }
+    }
+}
+
 impl Node {
     fn pending<T>(&self, context: &Context) -> Poll<T> {
         self.wakers.borrow_mut().push(context.waker().clone());
@@ -173,7 +190,12 @@ impl Glocks for Node {
             cluster.waits.insert((self.index, ticket), (self.task, None));
         }
         cluster.carry_out_actions(self.index);
+        let waiter = match acquired {
+            Acquired::Waiting(ticket) => Some(Waiter(self.clone(), lock, ticket)),
+            _ => None,
+        };
         poll_fn(move |context| {
+            let _until_dropped = &waiter;
             let mut is_granted = matches!(acquired, Acquired::Held(_));
             if let Acquired::Waiting(ticket) = acquired {
                 let waits = &mut self.cluster.borrow_mut().waits;
