@@ -31,6 +31,7 @@ These are counted from the code. The kernel also zeroes each page that it takes 
 ## Records of our own
 
 [They were left once](records-in-shared-buffers.md), for a gain of 2.5%. Now rustls shakes hands and makes every key, and `net::records` seals and opens with its provider. The wire is TLS 1.3 still, and the tests talk to rustls itself.
+The first version refused every ticket, since our servers send none. But these streams also greet etcd, which does, and `server-key-cannot-be-revoked` caught that.
 A piece of 8 KiB or more is sealed from where it lies. The check of a revoked peer moved into the stream, which spares each message a layer.
 
 Two clusters of 6 nodes ran `render` at once, with one seed, on the same four cores of a crowded VM, at the peak's rate for each node. Both builds were guided. The new one had the old counts, so its changed functions had none. It also had the two changes to the store that are in the last columns.

@@ -11,10 +11,20 @@ about = "why the store wrote 2.7 times the job's data, long writes that were log
 
 ## Long writes that were logged
 
-A long write went through the log if *any* change in the same 2 MiB of its file was still there. A stream's commits begin and end with short pieces, and a node puts long outputs beside short ones. So a stream of 2,000 MiB wrote about 2,400.
+A long write went through the log if *any* change in the same 2 MiB of its file was still there. A stream has a short piece every few mebibytes, and a node puts long outputs beside short ones.
 
 Only a change of the same sectors can be replayed over it, so that is now the rule. A neighbour in the log only makes it go through the page cache, where a checkpoint may meet it.
 A short write likewise waits only for a long one that it overlaps. A long one holds checkpoints back, so a later neighbour cannot reach the page cache meanwhile.
+
+One node wrote 2,000 MiB with `fio`, and another read it. Guided builds ran in turn, twice, on four crowded cores and a busy disk, so the rates say little. The new build also has [the new records](the-path-of-a-byte.md).
+
+| | Written to the host's disk, MiB | Write, MiB/s | Read | The store's loops: ms for a MiB written | For one read |
+|---|---|---|---|---|---|
+| Before | 2,382, 2,382 | 420, 719 | 698, 811 | 0.66, 0.66 | 0.65, 0.63 |
+| After | 2,105, 2,120 | 752, 662 | 904, 749 | 0.50, 0.54 | 0.54, 0.59 |
+
+**The aim of 3 GiB/s for a stream is not met, and was not attempted.** It allows a thread 0.33 ms for a mebibyte. The node's loop takes 0.45 to 0.55, mostly in the kernel's copy, and so does a buffered reader itself.
+Other threads could take the first, and only large folios the second. A stream's pieces also have a gap of one block every few mebibytes, presumably for its tree, which cuts those reads in two.
 
 ## What a commit waited for
 

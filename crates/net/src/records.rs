@@ -21,9 +21,11 @@ const LONG_PIECE_BYTES: usize = 8 << 10;
 const ALERT: u8 = 21;
 const HANDSHAKE: u8 = 22;
 const DATA: u8 = 23;
+const TICKET: u8 = 4;
+const NEW_KEY: u8 = 24;
 const CLOSE_NOTIFY: [u8; 2] = [1, 0];
 /// It does not ask the peer to renew its own key. A last byte of 1 would.
-const KEY_UPDATE: [u8; 5] = [24, 0, 0, 1, 0];
+const KEY_UPDATE: [u8; 5] = [NEW_KEY, 0, 0, 1, 0];
 
 type Secret = (u64, ConnectionTrafficSecrets);
 
@@ -191,13 +193,31 @@ impl Records {
             (DATA, _) => Ok(Content::Data(length)),
             (ALERT, [_, 0]) => Ok(Content::End),
             (ALERT, &[_, description]) => Err(Error::AlertReceived(description.into())),
-            // Our servers send no tickets, so this is the only message that can follow a handshake.
-            (HANDSHAKE, &[24, 0, 0, 1, asks @ (0 | 1)]) => {
-                self.incoming = Key::new(self.schedule.next_incoming()?);
-                self.owes_a_new_key |= asks == 1;
-                Ok(Content::Data(0))
+            (HANDSHAKE, messages @ [_, ..]) => {
+                self.take_messages(messages).map(|()| Content::Data(0))
             }
             _ => Err(InvalidMessage::InvalidContentType.into()),
+        }
+    }
+
+    /// Those that may follow a handshake. A ticket must fit its record, as etcd's do.
+    #[cold]
+    fn take_messages(&mut self, mut messages: &[u8]) -> Result<(), Error> {
+        loop {
+            match *messages {
+                [] => return Ok(()),
+                [NEW_KEY, 0, 0, 1, asks @ (0 | 1)] => {
+                    self.incoming = Key::new(self.schedule.next_incoming()?);
+                    self.owes_a_new_key |= asks == 1;
+                    return Ok(());
+                }
+                // We resume no session.
+                [TICKET, 0, high, low, ref rest @ ..] => {
+                    let after = rest.get(usize::from(u16::from_be_bytes([high, low]))..);
+                    messages = after.ok_or(InvalidMessage::MessageTooShort)?;
+                }
+                _ => return Err(InvalidMessage::UnexpectedMessage("after the handshake").into()),
+            }
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::os::unix::net::UnixStream;
+use std::sync::Arc;
 
 use glockworks_runtime::{block_on, random};
 use rustls::client::UnbufferedClientConnection;
@@ -27,12 +28,15 @@ fn quickly_worn_suite() -> SupportedCipherSuite {
 fn against_rustls(theirs: impl Fn(Connection, UnixStream) + Sync, ours: impl AsyncFn(Secured)) {
     let credentials = Authority::generate().unwrap().issue("test", &[]).unwrap();
     let Tls { client, server, .. } = Tls::with_suite(&credentials, quickly_worn_suite()).unwrap();
+    // As etcd does.
+    let mut giver_of_tickets = Arc::clone(&server);
+    Arc::make_mut(&mut giver_of_tickets).send_tls13_tickets = 2;
     let name = || MEMBER_NAME.try_into().unwrap();
     for is_server in [false, true] {
         let (near, mut far) = UnixStream::pair().unwrap();
         let mut peer: Connection = match is_server {
             true => ClientConnection::new(client.clone(), name()).unwrap().into(),
-            false => ServerConnection::new(server.clone()).unwrap().into(),
+            false => ServerConnection::new(giver_of_tickets.clone()).unwrap().into(),
         };
         std::thread::scope(|scope| {
             scope.spawn(|| {
@@ -119,6 +123,10 @@ fn a_worn_key_is_renewed() {
                 record_bytes(sealed.first_chunk().unwrap()) < sealed.len()
             });
             assert!(renewals.count() >= 10);
+            stream
+                .read(&mut [0])
+                .await
+                .expect_err("the peer hangs up once it has sent its tickets");
         },
     );
 }
