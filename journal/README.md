@@ -196,6 +196,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Splitting a storm of creates](splitting-a-storm-of-creates.md): one directory's reservations, shared among several nodes
 - [Streaming one file](streaming-one-file.md)
 - [Syncing a tile by its pages' locks](syncing-a-tile.md): why release 0.6.0 collapsed at the peak
+- [Telling readers first](telling-readers-first.md): a host tells a log's readers before the append, which ends a wrong answer, and the append's wait for two commits
 - [The first second of a frame](the-first-second-of-a-frame.md): every event of a tile and a publish, and three waits that only a job's start has
 - [The first second, again](the-first-second.md): what a cold node does in its first tasks, and what was cured
 - [The path of a byte](the-path-of-a-byte.md): every copy and checksum between the store's page cache and the kernel; TLS records of our own; what the event loop could still save
@@ -274,7 +275,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
 
 **Stale or wrong data**
-- [A failed append reaches `sendfile` late](bugs/failed-append-reaches-sendfile-late.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
 - [`FIONREAD` counts from an old size during another node's truncate](bugs/fionread-beside-truncate.md)
 - [`getcwd` gives `ENOENT`, and mounts beneath a directory are detached](bugs/getcwd-fails-beside-moves.md)
@@ -514,6 +514,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [The runbook's cure for a majority of etcd that had lost its data did not work](bugs/etcd-majority-does-not-start-empty.md)
 - [A member of etcd that rejoins two emptied ones can diverge](bugs/etcd-member-diverges.md)
 - [Closes that each had a deadline of their own](bugs/exit-outlasts-deadline.md)
+- [A failed append reached `sendfile` late](bugs/failed-append-reaches-sendfile-late.md)
 - [A `chown` or truncate that failed late was not announced](bugs/failed-change-is-not-announced.md)
 - [A failed change from a write lock to a read lock can take effect](bugs/failed-downgrade-takes-effect.md)
 - [A load from a page that was kept from its node never ended](bugs/failed-page-faults-for-ever.md)
