@@ -298,7 +298,7 @@ impl<'a> Site<'a> {
         let watchers = self.hosts.sizes.watchers(self.state);
         self.state.has_unseen_version.set(false);
         if self.hosts.sizes.tells_first() {
-            let size = watchers.greatest_size().max(file.size);
+            let size = watchers.size_for_a_joiner(file.size);
             watchers.join(self.caller, word, size);
             return Ok(Answer::Joined(None, file, word.interest, size));
         }

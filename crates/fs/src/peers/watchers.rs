@@ -103,7 +103,6 @@ impl Watchers {
 
     /// For a node that is opening the file, and is about to learn from its answer that it has `size`.
     pub(crate) fn join(&self, member: Incarnation, word: Word, size: u64) {
-        self.wanted.update(|wanted| wanted.max(size));
         let mut members = self.members.borrow_mut();
         let watcher = members.entry(member).or_insert(Watcher { size, ..Watcher::default() });
         watcher.said = watcher.said.max(word.number);
@@ -204,7 +203,15 @@ impl Watchers {
         let mut proposed = self.proposed.borrow_mut();
         let place = proposed.iter().position(|&it| it == size).expect("it has been proposed");
         proposed.swap_remove(place);
-        self.wanted.set(proposed.iter().copied().fold(self.seen.get(), u64::max));
+        // Whoever has begun to tell everybody a size is waiting for that very one.
+        let least = self.seen.get().max(self.wanted_by_all.get());
+        self.wanted.set(proposed.iter().copied().fold(least, u64::max));
+    }
+
+    /// The size to tell a node that is opening a file whose durable size is this.
+    pub(crate) fn size_for_a_joiner(&self, durable_size: u64) -> u64 {
+        self.wanted.set(self.greatest_size().max(durable_size));
+        self.wanted.get()
     }
 
     pub(crate) fn greatest_size(&self) -> u64 {
@@ -279,6 +286,20 @@ mod tests {
         watchers.join(NODE, word(Interest::Appends, 4), 10);
         assert!(watchers.are_behind(20, Whom::Readers));
         watchers.leave(NODE, word(Interest::Nothing, 8));
+        assert!(!watchers.are_behind(20, Whom::All));
+    }
+
+    #[test]
+    fn a_telling_of_everybody_ends_though_its_size_is_given_up_meanwhile() {
+        let watchers = Watchers::default();
+        watchers.join(NODE, word(Interest::Appends, 1), 0);
+        watchers.note_size(10);
+        assert_eq!(watchers.want(10, Whom::All), [NODE]);
+        let _ticket = watchers.propose(20, Instant::ORIGIN);
+        assert_eq!(watchers.want(watchers.greatest_size(), Whom::All), []);
+        watchers.end_proposal(20);
+        assert!(watchers.note_answer(NODE, 10, word(Interest::Appends, 2)));
+        assert!(!watchers.note_answer(NODE, watchers.size_to_tell(), word(Interest::Appends, 3)));
         assert!(!watchers.are_behind(20, Whom::All));
     }
 
