@@ -41,7 +41,16 @@ Two clusters of 6 nodes ran `render` at once, with one seed, on the same four co
 | Before | 5.37, 7.93, 6.16 | 1.20, 1.45, 1.38 | 1.17, 1.26, 1.28 | 0.17, 0.17, 0.14 |
 | After | 5.27, 7.98, 6.04 | 1.11, 1.42, 1.22 | 1.11, 1.25, 1.08 | 0.08, 0.11, 0.10 |
 
-So the nodes gain about 1%, which is within the noise of three runs, and the store's loops about 7%. **My wrong guess** was 3 to 4% of a task, from a trial against `tokio-rustls`, whose gain had mostly been taken since.
+So the nodes gain 1 to 2%, counting the runs below, and the store's loops about 7%. **My wrong guess** was 3 to 4% of a task, from a trial against `tokio-rustls`, whose gain had mostly been taken since.
+
+Three later runs of 15 s also had [long writes kept out of the log](what-the-store-writes.md), which changes nothing in the nodes. Every answer was right in all six, and no latency could be told apart.
+
+| ms a task | Everything | Nodes | The store | Written to its disk, kB |
+|---|---|---|---|---|
+| Before | 10.18, 9.88, 10.44 | 5.44, 5.25, 5.65 | 2.75, 2.71, 2.74 | 331, 343, 343 |
+| After | 9.84, 9.61, 9.89 | 5.28, 5.18, 5.45 | 2.59, 2.50, 2.43 | 323, 332, 325 |
+
+That is 3 to 5% in all. Six nodes share few batches of the log, so the store costs twice what it does at full size. Neither change was timed at full size by itself.
 
 ## The cipher and the checksums
 

@@ -26,6 +26,8 @@ One node wrote 2,000 MiB with `fio`, and another read it. Guided builds ran in t
 **The aim of 3 GiB/s for a stream is not met, and was not attempted.** It allows a thread 0.33 ms for a mebibyte. The node's loop takes 0.45 to 0.55, mostly in the kernel's copy, and so does a buffered reader itself.
 Other threads could take the first, and only large folios the second. A stream's pieces also have a gap of one block every few mebibytes, presumably for its tree, which cuts those reads in two.
 
+The main job's short writes still go to the disk twice, so it writes only 2 to 5% less.
+
 ## What a commit waited for
 
 | Cause | How it showed | Now |
