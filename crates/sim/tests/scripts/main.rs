@@ -36,6 +36,7 @@ mod moves;
 mod opens;
 mod outages;
 mod overlaps;
+mod proposals;
 mod punches;
 mod quotas;
 mod races;
