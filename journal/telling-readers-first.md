@@ -60,6 +60,30 @@ The first run filled its cores, which kept readers open for longer. So part of t
 
 **My wrong guess** was that taking the commits out could only help. They had also paced the tellings, and had kept each race going.
 
+### Flat out
+
+One program on each of 64 nodes appended to one log, on the same four cores, which were full. The builds ran in turn, twice. The later one also has other changes, such as our own TLS records.
+
+| | Before | After |
+|---|---|---|
+| Appends a second | 9,448, 9,204 | 12,613, 11,489 |
+| Median, ms | 5.3, 5.3 | 2.5, 3.5 |
+| p99, ms | 27, 29 | **41, 46** |
+| The slowest node's share of the mean | 0.83, 0.77 | **0.57, 0.51** |
+
+That is far from the aim of three times. Commits used to make the nodes take turns. The host's own appends still wait for one, so it is probably the slowest, which I did not check.
+In a profile of the host, copying, encoding and encrypting took under a tenth, and sleeps and wakes over a fifth. It was not timed at full size.
+
+### Tried only on paper
+
+A task's two appends still make about 12 kernel requests and 7 reads of `/proc`.
+
+| Idea | Against it |
+|---|---|
+| Give a log's attributes a timeout, so that an open sends no `GETATTR`. A write makes the kernel distrust only the size and times | From that reply until the write, a `stat` would be answered from the cache with an old size |
+| Send a quiet log's append as "only at this offset", and read the caller's stack only if that fails | A second call for each append that has raced costs about as much as all the reads that it saves |
+| List a frame's appenders as keepers at their lookup | It would hide part of the first append's commit, and save none |
+
 ## A node still cannot have two appends under way
 
 `fuse_dio_wr_exclusive_lock` takes the inode's lock exclusively for `IOCB_APPEND`, and for any write past the kernel's size, whatever `FOPEN_PARALLEL_DIRECT_WRITES` says. I read that in the source of a recent kernel, and ran nothing.

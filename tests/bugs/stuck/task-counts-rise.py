@@ -5,7 +5,7 @@ from rig import *
 import json
 
 #: For each task. Unlike times, these repeat, since tasks take turns and so never meet in a frame.
-USUAL = {"kernel requests": 52, "calls": 15.3, "lock requests": 8.7, "commits": 6.5, "disk requests": 19.9, "reads of /proc": 24}
+USUAL = {"kernel requests": 52, "calls": 15.3, "lock requests": 8.7, "commits": 5.6, "disk requests": 18.4, "reads of /proc": 24}
 MARGIN = 1.25
 RATE = 20
 #: A stall of the machine adds events to one window, and a dearer task to all of them.
