@@ -1,5 +1,6 @@
 //! What it costs a node to read files that another has made, and that it never reads old ones.
 
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -126,6 +127,37 @@ fn a_walk_that_follows_its_listings_has_each_fetched_whole_and_one_that_only_lis
         }
         assert!(reads[0] <= 10, "{reads:?}");
         assert!(look_up_all(directories[3]).await > 0, "nobody had followed the last listing");
+    });
+}
+
+fn locks_of(node: &Node) -> usize {
+    let member = node.mount.life.member().expect("it is running");
+    member.observer().summary().expect("it has joined").locks.cached_locks as usize
+}
+
+#[test]
+fn a_node_guesses_little_while_its_masters_are_slow_and_goes_on_afterwards() {
+    tell_once(ROOMY, async |simulation, [a, _, _]| {
+        let mut directories = Vec::new();
+        for name in 0..8 {
+            directories.push(make_library(&a, name).await.0);
+        }
+        let a = restart(simulation).await;
+        let look_at = async |numbers: Range<usize>, pause| {
+            let before = locks_of(&a);
+            for &directory in &directories {
+                for number in numbers.clone() {
+                    a.does(Call::Lookup(Name::new(directory, number.to_string()))).await;
+                }
+                seconds(pause).await;
+            }
+            locks_of(&a) - before
+        };
+        let lag = |master| simulation.farm.suffer(Fault::Lag(master, 30), Duration::from_secs(5));
+        let lags = join_all(simulation.farm.masters().map(lag));
+        let (_, in_the_rush) = join!(lags, look_at(0..3, 0));
+        assert!(in_the_rush < 4 * FILES, "{in_the_rush} locks");
+        assert!(in_the_rush + look_at(3..4, 1).await >= 8 * FILES);
     });
 }
 

@@ -17,7 +17,7 @@ mod scout;
 use std::rc::Rc;
 
 use self::keeping::LatestTurn;
-use self::scout::LatestWalk;
+use self::scout::Scouting;
 use super::Calls;
 use crate::coherence::LockSet;
 use crate::coherence::Locks;
@@ -37,7 +37,7 @@ pub(crate) struct Names {
     pub(crate) hosts: Rc<Hosts>,
     pub(crate) calls: Rc<Calls>,
     latest_turn: LatestTurn,
-    latest_walk: LatestWalk,
+    scouting: Scouting,
 }
 
 impl Names {
@@ -49,7 +49,7 @@ impl Names {
             hosts: Rc::clone(&calls.hosts),
             calls,
             latest_turn: Default::default(),
-            latest_walk: Default::default(),
+            scouting: Default::default(),
         }
     }
 
