@@ -1,6 +1,5 @@
 //! What it costs a node to read files that another has made, and that it never reads old ones.
 
-use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -135,29 +134,22 @@ fn locks_of(node: &Node) -> usize {
     member.observer().summary().expect("it has joined").locks.cached_locks as usize
 }
 
+/// One that is far guesses a whole directory at its first miss.
 #[test]
-fn a_node_guesses_little_while_its_masters_are_slow_and_goes_on_afterwards() {
+fn a_node_whose_first_loads_are_slow_does_not_take_itself_to_be_far() {
     tell_once(ROOMY, async |simulation, [a, _, _]| {
-        let mut directories = Vec::new();
-        for name in 0..8 {
-            directories.push(make_library(&a, name).await.0);
-        }
-        let a = restart(simulation).await;
-        let look_at = async |numbers: Range<usize>, pause| {
-            let before = locks_of(&a);
-            for &directory in &directories {
-                for number in numbers.clone() {
-                    a.does(Call::Lookup(Name::new(directory, number.to_string()))).await;
-                }
-                seconds(pause).await;
-            }
-            locks_of(&a) - before
+        let (directory, _) = make_library(&a, "library").await;
+        restart(simulation).await;
+        // The simulator tells the others that they are far.
+        let reader = simulation.mount_where(|it| it.life.slot == 1).await.life.host;
+        let reader = Node::on(simulation, reader).await;
+        seconds(5).await;
+        let look = async {
+            reader.does(Call::Lookup(Name::new(directory, "0".to_string()))).await;
         };
-        let lag = |master| simulation.farm.suffer(Fault::Lag(master, 30), Duration::from_secs(5));
-        let lags = join_all(simulation.farm.masters().map(lag));
-        let (_, in_the_rush) = join!(lags, look_at(0..3, 0));
-        assert!(in_the_rush < 4 * FILES, "{in_the_rush} locks");
-        assert!(in_the_rush + look_at(3..4, 1).await >= 8 * FILES);
+        let slow = Fault::SlowPath(reader.host, 20);
+        join!(simulation.farm.suffer(slow, Duration::from_secs(1)), look);
+        assert!(locks_of(&reader) < FILES, "{} locks", locks_of(&reader));
     });
 }
 

@@ -17,7 +17,7 @@ mod scout;
 use std::rc::Rc;
 
 use self::keeping::LatestTurn;
-use self::scout::Scouting;
+use self::scout::LatestWalk;
 use super::Calls;
 use crate::coherence::LockSet;
 use crate::coherence::Locks;
@@ -37,7 +37,7 @@ pub(crate) struct Names {
     pub(crate) hosts: Rc<Hosts>,
     pub(crate) calls: Rc<Calls>,
     latest_turn: LatestTurn,
-    scouting: Scouting,
+    latest_walk: LatestWalk,
 }
 
 impl Names {
@@ -49,7 +49,7 @@ impl Names {
             hosts: Rc::clone(&calls.hosts),
             calls,
             latest_turn: Default::default(),
-            scouting: Default::default(),
+            latest_walk: Default::default(),
         }
     }
 

@@ -6,9 +6,6 @@
 //! locks are only tried, so that no node that is using one is disturbed for a mere guess. A writer that
 //! has long finished many is asked to share, since each file's first reader would otherwise wait for it.
 //!
-//! When a job starts, all its nodes miss at once, and their guesses would queue ahead of locks that
-//! calls are waiting for. So a node has one batch of guesses out at a time, and rests if that had to queue.
-//!
 //! A program that has just followed one listing will follow the next, so that batch waits for no miss.
 //!
 //! `find` and `du` go through a large directory in another order than its listing. There a batch
@@ -48,17 +45,9 @@ const ROUND_TRIPS_TO_SHARE: u32 = 8;
 /// Between one directory and the next, for a program that walks a tree.
 const LONGEST_STEP: Duration = Duration::from_millis(100);
 
-/// The rest after a batch of guesses is so many times as long as that was held up.
-const REST_PER_DELAY: u32 = 32;
-const LONGEST_REST: Duration = Duration::from_secs(1);
-
-/// What all of a node's scouts share.
+/// The scout that last fetched a listing, and when it had.
 #[derive(Default)]
-pub(super) struct Scouting {
-    /// The scout that last fetched a listing, and when it had.
-    latest_walk: RefCell<Option<(Rc<Scout>, Instant)>>,
-    next_guess: Cell<Instant>,
-}
+pub(super) struct LatestWalk(RefCell<Option<(Rc<Scout>, Instant)>>);
 
 #[derive(Default)]
 pub(super) struct Scout {
@@ -101,7 +90,7 @@ impl Names {
         scout.position.set(0);
         scout.is_listed.set(true);
         scout.lookups_owed.set(0);
-        let is_followed = self.scouting.latest_walk.take().is_some_and(|(last, fetched_at)| {
+        let is_followed = self.latest_walk.0.take().is_some_and(|(last, fetched_at)| {
             !last.has_lost_the_trail() && fetched_at.elapsed() < LONGEST_STEP
         });
         // A sweep takes the same locks exclusively.
@@ -122,9 +111,7 @@ impl Names {
         }
         scout.misses.update(|misses| misses + 1);
         let worth_a_batch = scout.misses_worth_a_batch(self, directory.entries.get());
-        if scout.misses.get() < worth_a_batch << scout.passes.get().min(16)
-            || !scout.is_listed.get() && now() < self.scouting.next_guess.get()
-        {
+        if scout.misses.get() < worth_a_batch << scout.passes.get().min(16) {
             return;
         }
         scout.misses.set(0);
@@ -171,7 +158,7 @@ impl Names {
         scout.lookups_owed.set((unknown.len() as u32).div_ceil(BATCHED_PER_MISS));
         if is_a_walk {
             if !unknown.is_empty() {
-                self.scouting.latest_walk.replace(Some((scout, now())));
+                self.latest_walk.0.replace(Some((scout, now())));
             }
             let take = |&inode| self.locks.lock(inode, Mode::Shared).map(drop);
             join_all(unknown.iter().map(take)).await;
@@ -192,11 +179,7 @@ impl Names {
     async fn guess(self: &Rc<Self>, inodes: Vec<InodeId>) -> Vec<InodeId> {
         let lock = |&inode: &InodeId| lock_of(Kind::Inode, inode);
         let asks_to_share = self.node.is_far() || inodes.len() >= LEAST_TO_SHARE;
-        let began = now();
-        self.scouting.next_guess.set(began + LONGEST_REST);
         self.node.member.prefetch(inodes.iter().map(lock), asks_to_share).await;
-        let delay = began.elapsed().saturating_sub(2 * self.node.storage.round_trip());
-        self.scouting.next_guess.set(now() + LONGEST_REST.min(delay * REST_PER_DELAY));
         self.fetch_granted(inodes).await
     }
 
