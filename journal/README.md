@@ -141,6 +141,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [An NFS or SMB server's changes](an-nfs-servers-changes.md): why each is committed before its reply, and how the node knows the server
 - [Attacking as an ordinary user](attacking-as-an-ordinary-user.md): a second attack, by somebody who wrote none of the code
 - [Changes that land twice, late, or in the wrong place](changes-that-land-twice-or-late.md)
+- [Copying within the volume](copying-within-the-volume.md): not built: why `copy_file_range` is left to the kernel
 - [A volume gains features while it is in use](gaining-features-in-use.md)
 - [Handing a mount over](handing-a-mount-over.md): built but not merged: how `glockworks restart` replaces a daemon while programs keep their files and locks
 - [Locks on directories](locks-on-directories.md)
@@ -150,7 +151,8 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [One writing side](one-writing-side.md): why a folder is written by the farm or by one gateway, and never by both
 - [Protocol levels](protocol-levels.md): how two releases share a cluster, and why an operator raises the level
 - [Quotas and restarts: two designs that are not built](quotas-and-restarts-unbuilt.md): designs for quotas and for handing a mount to a new daemon, neither of which is built
-- [Quotas](quotas.md): built but not merged: how quotas are counted without a lock, shared among nodes, and put on a tree that is in use
+- [Quotas](quotas.md): how quotas are counted without a lock, shared among nodes, and put on a tree that is in use
+- [Scanning the disk](scanning-the-disk.md): adding up a volume without its locks and in bounded memory, and `top` by folder
 - [What a request leaves out](what-a-request-leaves-out.md): `RWF_APPEND`, and reads into mappings
 - [What an ordinary user could do](what-an-ordinary-user-could-do.md)
 - [Who is hammering the storage](who-is-hammering.md): calls and bytes for each user and program
@@ -194,6 +196,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Splitting a storm of creates](splitting-a-storm-of-creates.md): one directory's reservations, shared among several nodes
 - [Streaming one file](streaming-one-file.md)
 - [Syncing a tile by its pages' locks](syncing-a-tile.md): why release 0.6.0 collapsed at the peak
+- [The first second of a frame](the-first-second-of-a-frame.md): every event of a tile and a publish, and three waits that only a job's start has
 - [The first second, again](the-first-second.md): what a cold node does in its first tasks, and what was cured
 - [The path of a byte](the-path-of-a-byte.md): every copy and checksum between the store's page cache and the kernel; TLS records of our own; what the event loop could still save
 - [The peak, as the hot path was redesigned](the-peak-after-the-redesign.md): every run at full size while the hot path was redesigned, and where a task's time then went
@@ -201,6 +204,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Tiles in a backlog](tiles-in-a-backlog.md): three cures that lost, and what is left
 - [Timing the work for 0.7.0](timing-0-7.md): the main job on 96 nodes beside releases 0.5.0 and 0.6.0, and through a killed node, master and store
 - [Timing release 0.5.0](timing-release-0-5.md): every run of f5e8b610, in turn with two earlier releases, the floor and a local disk
+- [Waiting for a neighbour's tile](waiting-for-a-neighbours-tile.md): the holder of a span decides how long its neighbour waits
 - [Waiting only for a page's own writes](waiting-only-for-a-pages-own-writes.md): a tile's tail on a slow disk
 - [What a tile and the textures cost](what-a-tile-costs.md): every event of a tile and of a task's texture reads, and six changes that gained little
 - [What an append costs](what-an-append-costs.md): the calls, notices and commits of the main job's two appends, and why a node cannot batch its appends
@@ -410,6 +414,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A purge of an aborted mount counted as proof](bugs/abort-during-purge-counts-as-proof.md)
 - [Mappings show old data for good](bugs/aborted-connection-stale-mapping.md)
 - [A retired machine doubled the cost of syncs for good](bugs/absent-node-doubles-syncs.md)
+- [A machine that was added while the farm ran could not be fenced](bugs/added-machine-is-never-fenced.md)
 - [`snapshot adopt` took a volume from nodes that were waiting for their store](bugs/adopt-takes-live-volume.md)
 - [A long append was torn after one that had ended early](bugs/append-after-a-fault-is-torn.md)
 - [The file position was wrong after an append](bugs/append-position-is-wrong.md): the file position was wrong after an append that followed another node's

@@ -1524,3 +1524,18 @@ This is a model's reading, up to 57dd9180. It had written none of these. It ran 
 | Change | Why |
 |---|---|
 | `a_revoked_machine_is_shut_out_for_good…` waits until `status` names the machine only as absent. It waited until it was not named | Out of date, and it failed every time. The new form also fails if `status` itself does. It was not read independently |
+
+## With quotas
+
+None of these was read independently.
+
+| Change | Why |
+|---|---|
+| `bad_input`, `snapshots` and `typed-configuration-is-refused` write another cluster's id with all 32 digits | A shorter one is now refused as mistyped, which `bad_input` also checks. Their verdicts are the same |
+| The real tests of quotas allow a block or two less than a round size, and `ENOSPC` from `msync` | They were first written before files had checksums, whose blocks count, and before the record of losses |
+## With the end of fosters
+
+| Change | Why |
+|---|---|
+| Three stories in `fosters`, and the two about fosters in `dead_controllers`, are deleted | [What they tested is gone](a-few-warm-hosts.md#why-they-went) |
+| The other two are in `large_farms`. They kill the node that hosts most logs, where they killed the foster | Their limits and checks are the same. The first asserts that this node hosts at least half. Not read independently |
