@@ -58,6 +58,7 @@ That build asked writers to share for any batch, and counted the first use of a 
 
 A second run compared it with nodes that had every lock and inode beforehand, which no design can beat. This took 0.761 ms, this with early placing 0.736, and those 0.710. So a lock for a run could save at most another 3.5% of the textures' part of a task.
 
+[A later look](what-is-left-in-reading.md) put that at 2.6% of a whole task.
 Five nodes overstate the writer's part: in a larger farm each file's one callback is shared among more readers.
 
 ## The cost
