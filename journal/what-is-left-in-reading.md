@@ -1,6 +1,6 @@
 +++
 topic = "speed"
-about = "why there is still no lock for a run of inodes, no thinner open and no smaller read-ahead; a walk's listings; a node's distance"
+about = "why there is still no lock for a run of inodes, no thinner open and no smaller read-ahead; a walk's listings; two cures for a cold start that gained nothing"
 +++
 
 # What is left to gain in reading
@@ -75,5 +75,6 @@ The second column has huge pages too, so the times show next to no gain. Half of
 
 ## A node's distance
 
-A node is [far](round-trips-on-separate-machines.md) if its quickest load took 250 µs. But an idle node has loaded nothing, and its first loads come in a job's worst second. In a trace of 96 nodes a third then took themselves to be far, and guessed all the more.
-So a node now times up to 24 reads in its first 4 s, and stops at the first quick one. On eight nodes no count or time changed, and it was not run on 96.
+A node is [far](round-trips-on-separate-machines.md) if its quickest load took 250 µs. In a trace of a slow build on 96 nodes, a third took themselves to be far in a job's first second, and guessed all the more.
+So a node was made to time up to 24 reads in its first 4 s (4ade9e93). On eight nodes no count or time changed, and its story passed without it too, so it was taken out. It was not run on 96.
+Its reads shifted the simulator's seeds, and `masters_that_stand_still_together_are_not_benched_by_the_first_to_run_again` fails at that commit: a master benches both others 4 ms after its own pause. That fault does not depend on the reads.

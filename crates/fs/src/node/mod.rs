@@ -19,7 +19,7 @@ use std::time::Duration;
 use futures::future::LocalBoxFuture;
 use glockworks_cluster::{Deadline, Kind, LockId, Member, Mode, Request, Wait};
 use glockworks_format::Geometry;
-use glockworks_runtime::{BEAT, Tasks, beat, sleep, yield_now};
+use glockworks_runtime::{Tasks, sleep, yield_now};
 
 use self::inode_pool::InodePool;
 use self::usage::OthersUsage;
@@ -33,10 +33,6 @@ use crate::volume::space::Space;
 use crate::volume::{Owner, Settling, Step, Stop, Storage, Transaction, View, Want};
 
 const LEASE_POLL: Duration = Duration::from_millis(10);
-/// Enough to outlast the start of a farm's other nodes.
-const ROUNDS_OF_TIMING: u32 = 8;
-/// The first of each finds the disk's server asleep.
-const READS_IN_A_ROUND: u32 = 3;
 
 pub(crate) struct Node {
     pub(crate) member: Rc<Member>,
@@ -123,20 +119,6 @@ impl Node {
     /// See [`Settings::far_round_trip`]. The disk's distance stands for that of the other machines.
     pub(crate) fn is_far(&self) -> bool {
         self.storage.round_trip() >= self.settings.far_round_trip
-    }
-
-    /// A node's first loads come when a job starts, and everything is slow. It would then take itself
-    /// to be far, and add guesses to the load. So it times a few reads beforehand, until one is quick.
-    pub(crate) async fn learn_distance(self: Rc<Self>) {
-        for _ in 0..ROUNDS_OF_TIMING {
-            for _ in 0..READS_IN_A_ROUND {
-                self.storage.time_a_read().await;
-                if !self.is_far() {
-                    return;
-                }
-            }
-            beat(BEAT).await;
-        }
     }
 
     /// Greater than all that came before, in this incarnation.

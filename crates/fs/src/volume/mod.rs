@@ -171,19 +171,6 @@ impl Storage {
         self.quickest_load.get().unwrap_or_default()
     }
 
-    fn note_round_trip(&self, asked_at: Instant) {
-        let took = asked_at.elapsed();
-        self.quickest_load.update(|quickest| Some(quickest.unwrap_or(took).min(took)));
-    }
-
-    /// Reads a sector only for the sake of [`Self::round_trip`].
-    pub(crate) async fn time_a_read(&self) {
-        let (root, asked_at) = (self.geometry.inode_address(self.geometry.root_inode()), now());
-        if self.disk.read(root, self.geometry.sector_bytes()).await.is_ok() {
-            self.note_round_trip(asked_at);
-        }
-    }
-
     pub(crate) async fn notice_growth(&self) -> Result<()> {
         match read_superblock(&*self.disk).await? {
             Ok(read) if read.groups() > self.latest_geometry().groups() => {
@@ -422,8 +409,8 @@ impl Storage {
         // A copy has been checked by the node that gave it.
         let testimony = is_from_disk.then(|| self.read_witness(place));
         let (loaded, testimony) = join(loading.clone(), OptionFuture::from(testimony)).await;
-        if let Some(asked_at) = asked_at.filter(|_| loaded.is_ok()) {
-            self.note_round_trip(asked_at);
+        if let Some(took) = asked_at.filter(|_| loaded.is_ok()).map(Instant::elapsed) {
+            self.quickest_load.update(|quickest| Some(quickest.unwrap_or(took).min(took)));
         }
         let outcome: Result<_> = async {
             let block = loaded?;

@@ -129,30 +129,6 @@ fn a_walk_that_follows_its_listings_has_each_fetched_whole_and_one_that_only_lis
     });
 }
 
-fn locks_of(node: &Node) -> usize {
-    let member = node.mount.life.member().expect("it is running");
-    member.observer().summary().expect("it has joined").locks.cached_locks as usize
-}
-
-/// One that is far guesses a whole directory at its first miss.
-#[test]
-fn a_node_whose_first_loads_are_slow_does_not_take_itself_to_be_far() {
-    tell_once(ROOMY, async |simulation, [a, _, _]| {
-        let (directory, _) = make_library(&a, "library").await;
-        restart(simulation).await;
-        // The simulator tells the others that they are far.
-        let reader = simulation.mount_where(|it| it.life.slot == 1).await.life.host;
-        let reader = Node::on(simulation, reader).await;
-        seconds(5).await;
-        let look = async {
-            reader.does(Call::Lookup(Name::new(directory, "0".to_string()))).await;
-        };
-        let slow = Fault::SlowPath(reader.host, 20);
-        join!(simulation.farm.suffer(slow, Duration::from_secs(1)), look);
-        assert!(locks_of(&reader) < FILES, "{} locks", locks_of(&reader));
-    });
-}
-
 #[test]
 fn a_guess_that_was_never_used_shows_nothing_old() {
     tell(ROOMY, async |_, [a, b, c]| {
