@@ -17,7 +17,8 @@ The second was not built. The third is slowest for a huge directory, whose names
 
 A file with several names must count once. A set of their ids would be the one thing that grows, by 16 bytes for each, and a studio that publishes by `cp -al` has millions. It is a bitmap by sector instead.
 
-The journals are replayed in memory once, at the start. A directory that changes later can then mix old and new nodes. The scan counts that as left out, and exits with 3.
+The journals are replayed in memory at the start. A tree that a node writes in place later can then mix old and new nodes. At first each such tree counted as left out, and one run of the test in ten met one on a volume that only its nodes' own tidying was changing.
+Now what cannot be read whole is put off, and tried again with the journals read afresh, up to three times. A slot that cannot be read counts only against the directories that it has claims on.
 
 `--unused-for 6m` means six minutes to the parser, and a purge would take everything. So anything under a day is refused. Listed paths begin with `./`, so that `xargs rm` from the wrong folder cannot reach the machine's own files.
 

@@ -2,17 +2,70 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File, FileTimes};
-use std::os::unix::fs::chown;
+use std::os::unix::fs::{MetadataExt, chown};
 use std::time::SystemTime;
 
 use serde_json::json;
 
-use crate::farm::{Farm, eventually, seconds};
+use crate::farm::{Farm, Job, eventually, seconds, shell};
 
 const DAY: u64 = 24 * 60 * 60;
 
 fn paths(text: &str, end: char) -> BTreeSet<&str> {
     text.split_terminator(end).collect()
+}
+
+#[test]
+// needs: kind=waits cores=2 seconds=20
+fn a_scan_agrees_with_du_and_find_while_mounted_and_after_every_node_is_killed() {
+    let farm = Farm::start("--nodes 2 --size 4G");
+    let run = |node, script| Job::start(shell(script).current_dir(farm.on(node, "")));
+    run(0, "mkdir -p comet/wide comet/a/b/c nova; head -c 1M /dev/zero >comet/a/b/c/plate")
+        .succeeds();
+    run(1, "ln comet/a/b/c/plate comet/twin; ln -s nowhere nova/link; echo x >'nova/odd\nname'")
+        .succeeds();
+    // More names than are read at a time, from two nodes, so that the directory is hot.
+    let makers = [
+        run(0, "cd comet/wide; seq 1 2 4500 | xargs touch; sync ."),
+        run(1, "cd comet/wide; seq 2 2 4500 | xargs touch; sync ."),
+    ];
+    makers.into_iter().for_each(|it| drop(it.succeeds()));
+    chown(farm.on(1, "comet/twin"), Some(4321), None).unwrap();
+    let found = run(0, "find . ! -type d -print0").succeeds();
+    let sync = || (0..2).for_each(|node| drop(run(node, "sync -f .").succeeds()));
+    sync();
+    let sums = farm.run("scan --json --depth 1").json();
+    let names = farm.run("scan --print0").succeeds();
+
+    assert_eq!(paths(&names, '\0'), paths(&found, '\0'));
+    assert_eq!(names.len(), found.len());
+    let inodes = run(0, "du -s --inodes comet | cut -f1").succeeds();
+    assert_eq!(sums["folders"]["/comet"]["files"].to_string(), inodes.trim());
+    assert_eq!(sums["folders"].as_object().unwrap().len(), 3);
+    let bytes = fs::metadata(farm.on(0, "comet/twin")).unwrap().blocks() * 512;
+    assert_eq!(sums["users"]["4321"], json!({ "bytes": bytes, "files": 1 }));
+
+    run(1, "rm comet/wide/7; touch comet/wide/last").succeeds();
+    sync();
+    ["node-0", "node-1"].into_iter().for_each(|node| farm.kill(node));
+    let after = farm.run("scan --list /comet/wide/").succeeds();
+    let after = paths(&after, '\n');
+    assert!(
+        after.len() == 4500
+            && after.contains("./comet/wide/last")
+            && !after.contains("./comet/wide/7")
+    );
+    assert!(farm.run("scan comet").succeeds().contains(" 4,501  /comet/wide"));
+    for (words, advice) in [
+        ("scan /mnt/farm/comet", "without the mount point"),
+        ("scan comet/twin", "no folder /comet/twin"),
+        ("scan --unused-for 6m", "such as 90d"),
+        ("scan --older-than 90", "with its unit"),
+        ("scan --user no-such-user", "the user's number"),
+    ] {
+        let (code, output) = farm.run(words).ends();
+        assert!(code != Some(0) && output.contains(advice), "{words}: {output}");
+    }
 }
 
 #[test]

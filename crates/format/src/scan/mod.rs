@@ -18,6 +18,9 @@ use crate::{FileType, Inode, Progress, Report, VolumeError, directory, read_geom
 const PARTS_AT_ONCE: usize = 32;
 /// The more names a part has, the more of their inodes are neighbours, and are read together.
 const NAMES_IN_A_PART: usize = 4096;
+/// A node that writes a tree in place makes it disagree with the journals as they were read. So what
+/// could not be read whole is put off until they have been read again.
+const ROUNDS_MAX: u32 = 4;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ScanError {
@@ -68,35 +71,57 @@ pub async fn scan(
     mut visit: impl FnMut(Scanned<'_>),
 ) -> Result<u64, ScanError> {
     let (geometry, meter) = (&read_geometry(disk).await?, Meter::new(&on_progress));
-    let overlay = &Overlay::of_journals(disk, geometry, &meter, &mut Report::default()).await?;
-    let scanner = Scanner::new(Reader { disk, geometry, overlay }).await?;
-    let (path, inode) = resolve(&scanner, geometry.root_inode(), top).await?;
-    meter.begin("files", scanner.inodes_in_use);
-    visit(Scanned { path: &path, depth: 0, inode: &inode });
-
-    let mut left = vec![Part { directory: inode.id(), path: path.into(), depth: 0, position: 0 }];
-    let mut reading = FuturesUnordered::new();
-    let read = async |part: Part| {
-        (scanner.read(part.directory, part.position, NAMES_IN_A_PART).await, part)
-    };
-    loop {
-        while reading.len() < PARTS_AT_ONCE
-            && let Some(part) = left.pop()
-        {
-            reading.push(read(part));
+    let (mut left, mut missed) = (Vec::new(), 0);
+    for round in 1..=ROUNDS_MAX {
+        let quiet = Meter::new(&|_| {});
+        let of_journals = if round == 1 { &meter } else { &quiet };
+        let overlay =
+            &Overlay::of_journals(disk, geometry, of_journals, &mut Report::default()).await?;
+        let scanner = Scanner::new(Reader { disk, geometry, overlay }).await?;
+        if round == 1 {
+            let (path, inode) = resolve(&scanner, geometry.root_inode(), top).await?;
+            meter.begin("files", scanner.inodes_in_use);
+            visit(Scanned { path: &path, depth: 0, inode: &inode });
+            left.push(Part { directory: inode.id(), path: path.into(), depth: 0, position: 0 });
         }
-        let Some((found, part)) = reading.next().await else { return Ok(scanner.missed.get()) };
-        let (found, next_position) = found?;
-        left.extend(next_position.map(|position| Part { position, ..part.clone() }));
-        meter.advance(found.len() as u64);
-        for Found { name, inode } in found {
-            let (path, depth) = (join(&part.path, &name), part.depth + 1);
-            visit(Scanned { path: &path, depth, inode: &inode });
-            if is_directory(&inode) {
-                left.push(Part { directory: inode.id(), path: path.into(), depth, position: 0 });
+        let (mut reading, mut put_off) = (FuturesUnordered::new(), Vec::new());
+        let read = async |part: Part| {
+            (scanner.read(part.directory, part.position, NAMES_IN_A_PART).await, part)
+        };
+        loop {
+            while reading.len() < PARTS_AT_ONCE
+                && let Some(part) = left.pop()
+            {
+                reading.push(read(part));
+            }
+            let Some((listing, part)) = reading.next().await else { break };
+            let listing = listing?;
+            if listing.missed > 0 && round < ROUNDS_MAX {
+                put_off.push(part);
+                continue;
+            }
+            missed += listing.missed;
+            left.extend(listing.next_position.map(|position| Part { position, ..part.clone() }));
+            meter.advance(listing.found.len() as u64);
+            for Found { name, inode } in listing.found {
+                let (path, depth) = (join(&part.path, &name), part.depth + 1);
+                visit(Scanned { path: &path, depth, inode: &inode });
+                if is_directory(&inode) {
+                    left.push(Part {
+                        directory: inode.id(),
+                        path: path.into(),
+                        depth,
+                        position: 0,
+                    });
+                }
             }
         }
+        if put_off.is_empty() {
+            break;
+        }
+        left = put_off;
     }
+    Ok(missed)
 }
 
 async fn resolve(
@@ -107,7 +132,7 @@ async fn resolve(
     let mut at = (Vec::new(), scanner.inode(root).await?);
     for name in wanted.split(|&byte| byte == b'/').filter(|&name| !matches!(name, b"" | b".")) {
         let position = directory::position_of(scanner.volume.geometry.volume_id(), name);
-        let (found, _) = scanner.read(at.1.id(), position, 1).await?;
+        let found = scanner.read(at.1.id(), position, 1).await?.found;
         let path = join(&at.0, name);
         match found.into_iter().find(|it| *it.name == *name && is_directory(&it.inode)) {
             Some(found) => at = (path, found.inode),

@@ -1,6 +1,7 @@
 //! Reading some of a directory's names, and their inodes, in few requests.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -18,12 +19,20 @@ pub(super) struct Scanner<'a> {
     pub(super) volume: Reader<'a>,
     intended: Intended,
     pub(super) inodes_in_use: u64,
-    pub(super) missed: Cell<u64>,
+    /// Their intents may not all be known.
+    unread_slots: BTreeSet<u32>,
 }
 
 pub(super) struct Found {
     pub(super) name: Box<[u8]>,
     pub(super) inode: Inode,
+}
+
+pub(super) struct Listing {
+    pub(super) found: Vec<Found>,
+    pub(super) next_position: Option<u64>,
+    /// Inodes and tree nodes that could not be read.
+    pub(super) missed: u64,
 }
 
 type Entry = (Box<[u8]>, u64);
@@ -32,10 +41,11 @@ impl<'a> Scanner<'a> {
     pub(super) async fn new(volume: Reader<'a>) -> Result<Self, DiskError> {
         let (geometry, range) = (volume.geometry, volume.geometry.slot_table());
         let table = volume.read(range.start, (range.end - range.start) as usize).await?;
-        let (mut intended, mut inodes, mut missed) = (Intended::default(), 0_i64, 0);
+        let (mut intended, mut inodes, mut unread_slots) =
+            (Intended::default(), 0_i64, BTreeSet::new());
         for (slot, sector) in (0..).zip(table.chunks(geometry.sector_bytes())) {
             if geometry.verify(sector, geometry.inode_place(geometry.slot_inode(slot))).is_err() {
-                missed += 1;
+                unread_slots.insert(slot);
                 continue;
             }
             inodes = inodes.wrapping_add(Inode::view(sector).slot_inodes.get());
@@ -43,13 +53,11 @@ impl<'a> Scanner<'a> {
                 intended.add(slot, intents::decode(number, value));
                 ControlFlow::Continue(())
             };
-            missed += items(volume, sector, (ItemKind::Intent, 0), add).await?;
+            if items(volume, sector, (ItemKind::Intent, 0), add).await? > 0 {
+                unread_slots.insert(slot);
+            }
         }
-        Ok(Self { volume, intended, inodes_in_use: inodes.max(0) as u64, missed: missed.into() })
-    }
-
-    fn miss(&self, count: u64) {
-        self.missed.update(|missed| missed + count);
+        Ok(Self { volume, intended, inodes_in_use: inodes.max(0) as u64, unread_slots })
     }
 
     pub(super) async fn inode(&self, id: u64) -> Result<Inode, VolumeError> {
@@ -62,8 +70,8 @@ impl<'a> Scanner<'a> {
         directory: u64,
         position: u64,
         most: usize,
-    ) -> Result<(Vec<Found>, Option<u64>), DiskError> {
-        let (mut entries, next_position) = self.list(directory, position, most).await?;
+    ) -> Result<Listing, DiskError> {
+        let (mut entries, next_position, missed) = self.list(directory, position, most).await?;
         let geometry = self.volume.geometry;
         let place = |it: &Entry| (geometry.group_of_inode(it.1), geometry.inode_address(it.1));
         entries.sort_unstable_by_key(place);
@@ -71,7 +79,9 @@ impl<'a> Scanner<'a> {
             place(one).0 == place(next).0 && place(next).1 - place(one).1 <= GAP_BYTES_MAX
         };
         let reads = stream::iter(entries.chunk_by(are_near)).map(|it| self.inodes(directory, it));
-        Ok((reads.buffer_unordered(READS_AT_ONCE).try_concat().await?, next_position))
+        let found: Vec<_> = reads.buffer_unordered(READS_AT_ONCE).try_concat().await?;
+        let missed = missed + (entries.len() - found.len()) as u64;
+        Ok(Listing { found, next_position, missed })
     }
 
     async fn list(
@@ -79,12 +89,11 @@ impl<'a> Scanner<'a> {
         id: u64,
         position: u64,
         most: usize,
-    ) -> Result<(Vec<Entry>, Option<u64>), DiskError> {
+    ) -> Result<(Vec<Entry>, Option<u64>, u64), DiskError> {
         let (volume, mut entries, mut next_position) = (self.volume, Vec::<Entry>::new(), None);
         let sector = volume.block(volume.geometry.inode_place(id)).await?;
         let Some(sector) = sector.ok().filter(|it| Inode::view(it).is(id)) else {
-            self.miss(1);
-            return Ok((entries, None));
+            return Ok((entries, None, 1));
         };
         let add = |hash, bucket: &[u8]| {
             if entries.len() >= most {
@@ -94,14 +103,16 @@ impl<'a> Scanner<'a> {
             entries.extend(directory::decode(bucket).map(|(name, it)| (name.into(), it.inode)));
             ControlFlow::Continue(())
         };
-        self.miss(items(volume, &sector, (ItemKind::Entry, position), add).await?);
+        let mut missed = items(volume, &sector, (ItemKind::Entry, position), add).await?;
         if Inode::view(&sector).has_flag(Inode::CLAIMED) {
             let mut claimants = Vec::new();
             let add = |slot, value: &[u8]| {
                 claimants.push(claimants::decode(slot, value));
                 ControlFlow::Continue(())
             };
-            self.miss(items(volume, &sector, (ItemKind::Claimant, 0), add).await?);
+            missed += items(volume, &sector, (ItemKind::Claimant, 0), add).await?;
+            missed +=
+                claimants.iter().filter(|it| self.unread_slots.contains(&it.slot)).count() as u64;
             let (intended, part) =
                 (self.intended.names(id, &claimants), position..next_position.unwrap_or(u64::MAX));
             entries.retain(|(name, _)| !intended.contains_key(&**name));
@@ -111,10 +122,11 @@ impl<'a> Scanner<'a> {
                 }
             }
         }
-        Ok((entries, next_position))
+        Ok((entries, next_position, missed))
     }
 
-    /// For some of a directory's entries, whose inodes are in order within one group.
+    /// For some of a directory's entries, whose inodes are in order within one group. It leaves
+    /// out those that it cannot read.
     async fn inodes(&self, directory: u64, entries: &[Entry]) -> Result<Vec<Found>, DiskError> {
         let (geometry, sector_bytes) = (self.volume.geometry, self.volume.geometry.sector_bytes());
         let first = geometry.inode_place(entries[0].1);
@@ -131,8 +143,6 @@ impl<'a> Scanner<'a> {
                 && (!is_directory(&inode) || inode.parent == directory && *id != directory)
             {
                 found.push(Found { name: name.clone(), inode });
-            } else {
-                self.miss(1);
             }
         }
         if found.iter().any(|it| it.inode.file_type() == Some(FileType::Regular))

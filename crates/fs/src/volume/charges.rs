@@ -4,7 +4,7 @@
 //! lock, and no crash can make them wrong. `peers::allowances` sees that the allowances fit the limit.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::rc::Rc;
 
@@ -55,6 +55,8 @@ pub(crate) struct Allowance {
 pub(crate) struct Limits {
     /// `None` on a volume that has never had a quota.
     table: RefCell<Option<Rc<Table>>>,
+    /// The trees that have others directly within them.
+    outer_trees: RefCell<BTreeSet<Account>>,
     pub(crate) changed: Signal,
     allowances: RefCell<BTreeMap<Budget, Rc<Allowance>>>,
 }
@@ -68,6 +70,7 @@ impl Limits {
     pub(crate) fn adopt(&self, table: Table) -> Rc<Table> {
         self.table().filter(|known| known.version >= table.version).unwrap_or_else(|| {
             self.allowances.borrow().values().for_each(|allowance| allowance.ceiling.set(None));
+            self.outer_trees.replace(table.quotas.values().filter_map(|it| it.within).collect());
             self.changed.raise();
             Rc::clone(self.table.borrow_mut().insert(Rc::new(table)))
         })
@@ -80,9 +83,9 @@ impl Limits {
 
 /// Those of this slot's counts that may bear on an account.
 pub(crate) fn counts_for(at: &mut Transaction, account: Account) -> Step<counts::Counts> {
-    match account.user() {
-        Some(_) => Ok(vec![(account, counts::get(at, at.slot_tree(), account)?)]),
-        None => counts::list(at, at.slot_tree(), Account::LEAST_TREE),
+    match account == Account::ROOT || at.space.limits.outer_trees.borrow().contains(&account) {
+        false => Ok(vec![(account, counts::get(at, at.slot_tree(), account)?)]),
+        true => counts::list(at, at.slot_tree(), Account::LEAST_TREE),
     }
 }
 
