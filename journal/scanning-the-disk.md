@@ -13,6 +13,9 @@ about = "adding up a volume without its locks and in bounded memory, and `top` b
 | The same, with a sort on a local disk | Little | The same, but it needs gigabytes of scratch room, and reads all of the volume to add up one folder |
 | **Depth first, 4,096 names at a time, whose inodes are read in the order of their addresses** | Independent of the volume | Two for each run of neighbouring inodes: one for them, and one for their witnesses, which have the time of the last open |
 
+In the quick build, on four busy cores, the third took 0.3 to 0.4 s for 31,555 inodes and 0.9 to 1.1 s for 157,756, in folders of 20 files. Its peak memory was 51 and 41 MB. `du` of a third of the larger tree took 8.3 s.
+At that rate 30 million files take about three minutes, against an aim of two. No larger volume was tried.
+
 The second was not built. The third is slowest for a huge directory, whose names come in the order of their hashes, and for one that many nodes have filled. It then makes up to two requests for each file.
 
 A file with several names must count once. A set of their ids would be the one thing that grows, by 16 bytes for each, and a studio that publishes by `cp -al` has millions. It is a bitmap by sector instead.
