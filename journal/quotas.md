@@ -48,6 +48,8 @@ A hole [gets a block](lending-blocks-to-holes.md) before a writable mapping is g
 Only the last was built. The count falls by whatever is written or cut out, and stops at zero. So it errs towards charging, and is exact again once the loans are back.
 A write to what `fallocate` has set aside must not be refused, and looks just like a write to a loan. So such a file is marked, and gets the second option.
 
+A refused writeback at first ended its loan, as every writeback did, so its block stayed with the file and was charged to nobody: `fsck` found 8,449 blocks under a quota of 8,192. A loan now ends only when its page has been written.
+
 The price is that a store past the limit is lost, and only a sync says so. To give `SIGBUS` to a node that has had a writeback refused would stop a storer sooner, but would also kill its readers.
 
 I first kept the count in the field `device`, and every test of quotas passed. That field holds the inode's [writing side](one-writing-side.md). So a tag is now 32 random bits and not the top's id, which leaves room beside it.
@@ -65,7 +67,17 @@ By reasoning, one window is left, and no test has met it. A directory leaves the
 
 ## Cost
 
-The main job on 24 nodes at 400 tasks/s, for each task, in this order. The machine grew busier from run to run, so the times say nothing. The events differ by no more than between the two runs without quotas.
+The main job on 4 nodes at 50 tasks/s, in quick builds, with three clusters side by side on four cores. These are the means for each task over three seeds. The third has a tree's quota with both limits.
+
+| | Kernel's requests | Packets | Calls | Lock requests | Commits | Disk requests | Processor ms |
+|---|---|---|---|---|---|---|---|
+| Before quotas, the immutable flag and `STATX` | 60.0 | 50.3 | 8.40 | 6.73 | 4.75 | 11.8 | 14.4 |
+| With them, and no quota | 58.6 | 50.3 | 8.36 | 6.75 | 4.80 | 11.8 | 13.9 |
+| Inside a quota | 59.7 | 50.8 | 8.47 | 6.94 | 4.83 | 11.9 | 14.1 |
+
+One cluster's figures differ by up to 7% between seeds, so this shows no cost, and cannot rule out one of 2%. Counting a tree of 52,585 inodes took 4.1 s.
+
+The first build, on 24 nodes at 400 tasks/s, for each task, in this order. The machine grew busier from run to run, so the times say nothing. The events differ by no more than between the two runs without quotas.
 
 | | Packets | Calls | Places written | Processor ms | p99 ms |
 |---|---|---|---|---|---|
@@ -80,4 +92,5 @@ Setting both quotas on 4,374 inodes took 0.18 s.
 - There are no soft limits, groups' quotas or metrics.
 - `df` takes the few blocks of a node's own counts for free, once its slot has more than about ten accounts.
 - What one slot has charged and another refunded stays in both, with any blocks that it takes.
-- No farm larger than the one above has run with quotas, and none has run the main job into its limit.
+- Blocks that a crash leaves lent are not charged until they are written.
+- No farm larger than those above has run with quotas, and none has run the main job into its limit.
