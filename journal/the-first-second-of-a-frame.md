@@ -64,6 +64,16 @@ Single runs, of the first 1.5 s. The machine was shared, so the counts say more 
 | Requests for `Open` and `Watch` locks | 0.23 | 0.14 | under 0.04 |
 | The slowest lookup of a frame; create, ms | 232; 176 | 304; 450 | 69; 74 |
 
+The lookups' part was also run by itself, once, with two clusters side by side: 16 nodes, 1,500 processes and 50 tasks a second, so that painters seldom meet. It saved work, and no time.
+
+| For each task | Without | With |
+|---|---|---|
+| Tiles that went to a host | 0.62 | 0.88 |
+| Commits | 6.7 | 5.5 |
+| Waits for an inode's exclusive lock | 0.38 | 0.07 |
+| The tile: median, p99, ms | 7.7, 26 | 7.9, 30 |
+| The whole task: median, p99, ms | 26, 108 | 26, 163 |
+
 ## What was left
 
 | Idea | Why not |

@@ -366,11 +366,13 @@ fn a_first_walk_through_a_directory_that_has_turned_hot_slows_no_create() {
             let create = Call::OpenAndClose(format!("/shot/{name}"), O_CREAT | O_RDWR, 0o666);
             frame.does(&actors[node], create).await;
         };
-        let walk = || frame.stage.call(&actors[2], Call::OpenAndClose("/shot/x".into(), 0, 0));
+        let walk = || frame.stage.call(&actors[2], Call::OpenAndClose("x".into(), 0, 0));
         frame.does(&actors[2], Call::MakeDirectory("/shot".into(), 0o777)).await;
         let Answer::Status(shot) = frame.does(&actors[2], Call::Stat("/shot".into())).await else {
             panic!("the directory has no status");
         };
+        // A lookup of the directory would bring its outline.
+        frame.does(&actors[2], Call::ChangeDirectory("/shot".into())).await;
         for name in 0..8 {
             create(name as usize % 2, name).await;
         }
