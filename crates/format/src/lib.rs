@@ -16,11 +16,14 @@ mod geometry;
 mod group;
 mod group_map;
 mod grow;
+mod in_place;
 mod inode;
 mod items;
 pub mod journal;
 mod mkfs;
+pub mod quotas;
 mod repair;
+mod scan;
 mod sides;
 mod superblock;
 mod tool_claim;
@@ -38,15 +41,17 @@ pub use geometry::{BLOCK_BYTES, CLUSTER_AREA, Geometry, Layout, LayoutError};
 pub use group::{GroupHeader, Run};
 pub use group_map::GroupMap;
 pub use grow::{Growth, OldGroups, grow};
+pub use in_place::{InPlace, Lack};
 pub use inode::{FileType, Inode, Time};
 pub use items::inode_lists::{InodeList, ORPHANS, PENDING_INODES};
 pub use items::{
-    ItemKind, NAME_BYTES_MAX, access_lists, claimants, directory, extended_attributes, extents,
-    inline, intents, losses, offcuts, pending_frees, receipts, sums, unsure_links,
+    ItemKind, NAME_BYTES_MAX, access_lists, claimants, counts, directory, extended_attributes,
+    extents, inline, intents, losses, offcuts, pending_frees, receipts, sums, unsure_links,
 };
 pub use journal::{Replayed, replay};
 pub use mkfs::{MkfsError, MkfsOptions, check_blank, mkfs};
 pub use repair::{Action, RedoFolder, Repair, RepairError, read_cluster_area};
+pub use scan::{ScanError, Scanned, scan};
 pub use sides::{HandOverError, Side, hand_over};
 pub use superblock::{
     FORMAT_VERSION, FORMAT_VERSION_WITH_FEATURES, PLACE_OF_VOLUME_ID, SUPERBLOCK_BYTES,
