@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use glockworks_cluster::Timing;
-use glockworks_cluster::timing::DEVICE_SILENCE;
+use glockworks_cluster::timing::{DEVICE_SILENCE, LONGEST_DISK_OUTAGE};
 use serde::Deserialize;
 
 /// In seconds. One that is left out follows the release's default.
@@ -43,6 +43,12 @@ impl TimingTable {
         Ok(timing.check()?)
     }
 
+    /// For a hard mount. The long bridge keeps its caches, and under a watchdog its holders of locks.
+    pub fn harden(&self, timing: Timing) -> Timing {
+        let disk_outage = self.disk_outage.map_or(LONGEST_DISK_OUTAGE, |_| timing.disk_outage);
+        Timing { disk_outage, is_hard: true, ..timing }
+    }
+
     pub fn commented(&self, has_device: bool) -> String {
         let mut text = "\n# In seconds. Shorter times end a failure sooner, and take more hiccups for one.\n[timing]\n".to_owned();
         for Setting { key, given, value, comment } in self.settings(&mut defaults(has_device)) {
@@ -66,7 +72,7 @@ impl TimingTable {
                 key: "disk_outage",
                 given: self.disk_outage,
                 value: &mut timing.disk_outage,
-                comment: "While the disk is away, the masters keep the nodes' caches valid for this long.",
+                comment: "While the disk is away, the masters keep the nodes' caches valid for this long. On a hard mount the default is 900.",
             },
             Setting {
                 key: "master_silence",
@@ -112,7 +118,7 @@ mod tests {
             ("lease = nan", "lease cannot be NaN"),
             ("lease = 1e19", "disk_silence must be"),
             ("lease = 5", "disk_silence must be"),
-            ("disk_outage = 601", "disk_outage must be"),
+            ("disk_outage = 901", "disk_outage must be"),
             ("master_silence = 1", "master_silence must be"),
             ("node_silence = 4", "node_silence must be"),
             ("node_silence = 21", "node_silence and lease"),

@@ -25,6 +25,7 @@ struct State {
     renewed_at: Cell<Instant>,
     head_start: Duration,
     skips_lost_masters: Cell<bool>,
+    is_ended_early: Cell<bool>,
     expired: Notify,
     waits_for_the_disk: Cell<u32>,
     left_the_disk: Cell<Instant>,
@@ -79,6 +80,7 @@ impl Deadline {
     /// Ends the call's waits now.
     pub fn expire(&self) {
         self.0.end.update(|end| end.min(now()));
+        self.0.is_ended_early.set(true);
         self.0.expired.notify_waiters();
     }
 
@@ -119,9 +121,27 @@ impl Deadline {
     }
 
     /// Drops `work` when the deadline passes. Work that need not wait is done however late it is.
-    pub async fn limit<T>(&self, work: impl Future<Output = T>) -> Result<T, TimedOut> {
+    pub fn limit<T>(
+        &self,
+        work: impl Future<Output = T>,
+    ) -> impl Future<Output = Result<T, TimedOut>> {
+        self.limit_with(|| Instant::ORIGIN, work)
+    }
+
+    /// As [`Self::limit`], but when the time is up, the deadline moves to `reprieve` if that is later.
+    pub async fn limit_with<T>(
+        &self,
+        reprieve: impl Fn() -> Instant,
+        work: impl Future<Output = T>,
+    ) -> Result<T, TimedOut> {
         let passed = async {
-            while !self.has_passed() {
+            loop {
+                if self.has_passed() && !self.0.is_ended_early.get() {
+                    self.0.end.update(|end| end.max(reprieve()));
+                }
+                if self.has_passed() {
+                    return;
+                }
                 sleep_until(self.end()).await;
             }
         };

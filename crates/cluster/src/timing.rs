@@ -17,6 +17,8 @@ pub const LEASE: Duration = milliseconds(2_000);
 pub const RENEWALS_PER_LEASE: u32 = 4;
 /// For how long after the last renewal the masters can bridge a lease.
 pub const DISK_OUTAGE: Duration = milliseconds(30_000);
+/// The most that may be set, and the default on a hard mount. A storage server boots in less.
+pub const LONGEST_DISK_OUTAGE: Duration = milliseconds(900_000);
 
 /// No name or attribute stays in a kernel for longer. A dead member's directories wait for that, so all
 /// members must agree on it.
@@ -121,6 +123,10 @@ pub struct Timing {
     pub node_silence: Duration,
     pub disk_silence: Duration,
     pub boot: Duration,
+    // With this, an outage of the disk of any length fails no call. It is off because a call can then
+    // outlast the promised 30 s. Turn it on where a job that waits is better than one that dies.
+    // See journal/waiting-for-the-disk.md.
+    pub is_hard: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -128,7 +134,7 @@ pub enum TimingError {
     #[error("lease must be at least 1 s, or a node could not empty its kernel's cache in time")]
     ShortLease,
     #[error(
-        "disk_outage must be at most 600 s, since a node that is lost with all the masters holds \
+        "disk_outage must be at most 900 s, since a node that is lost with all the masters holds \
          its locks for that long"
     )]
     LongOutage,
@@ -160,6 +166,7 @@ impl Default for Timing {
             node_silence: NODE_SILENCE,
             disk_silence: DISK_SILENCE,
             boot: BOOT,
+            is_hard: false,
         }
     }
 }
@@ -170,7 +177,7 @@ impl Timing {
         let stalls = |silence: Duration| silence.saturating_add(self.lease) > LONGEST_STALL;
         let faults = [
             (self.lease < 2 * PULSE, TimingError::ShortLease),
-            (self.disk_outage > 20 * DISK_OUTAGE, TimingError::LongOutage),
+            (self.disk_outage > LONGEST_DISK_OUTAGE, TimingError::LongOutage),
             (self.master_silence < notable, TimingError::HastyWithMasters),
             (
                 self.node_silence.saturating_sub(self.master_silence) < notable,

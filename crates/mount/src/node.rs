@@ -321,6 +321,10 @@ impl Membership for Incarnation {
         self.member.silences()
     }
 
+    fn is_hard(&self) -> bool {
+        self.member.is_hard()
+    }
+
     fn records(&self) -> RecordLocks {
         self.member.records()
     }

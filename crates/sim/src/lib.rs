@@ -64,6 +64,8 @@ pub enum Subject {
     Waits,
     /// The same, with longer queues in the kernel, a slow disk and more kinds of outage.
     Queues,
+    /// Hard mounts, through outages of the disk that last for minutes.
+    HardMounts,
 }
 
 impl Subject {
@@ -89,6 +91,7 @@ impl Subject {
             Self::Lists => "lists",
             Self::Waits => "waits",
             Self::Queues => "queues",
+            Self::HardMounts => "hard-mounts",
         }
     }
 
@@ -129,6 +132,7 @@ impl Subject {
             Self::Lists => world::run(seed, replay, detail, races::simulate(Theme::Lists)),
             Self::Waits => world::run(seed, replay, detail, races::waits::simulate()),
             Self::Queues => world::run(seed, replay, detail, races::queues::simulate()),
+            Self::HardMounts => world::run(seed, replay, detail, races::hard_mounts::simulate()),
             Self::Permissions => {
                 world::run(seed, replay, detail, races::simulate(Theme::Permissions))
             }

@@ -71,6 +71,12 @@ fn nobody_is_judged_by_an_old_access_list() {
 }
 
 #[test]
+fn no_call_on_a_hard_mount_fails_for_lack_of_the_disk() {
+    let tally = common::run_seeds(Subject::HardMounts, 0..16);
+    assert!(tally.get("calls that outwaited the disk") > 0);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     common::check_replay(Subject::Files, 1);
     common::check_replay(Subject::Mounts, 1);

@@ -42,7 +42,9 @@ const IN_USE: usize = 11;
 const HAS_WATCHDOG: usize = 12;
 /// From when a cover has made the kernel clean, until it hands the mount back.
 const CLEAN: usize = 13;
-const HEADER_WORDS: usize = 14;
+/// Calls wait for a lease, however long that takes.
+const IS_HARD: usize = 14;
+const HEADER_WORDS: usize = 15;
 const CLOSED: u64 = u64::MAX;
 /// A node, or zero; then what [`Row`] has.
 const ROW_WORDS: usize = 3;
@@ -170,6 +172,14 @@ impl Board {
 
     pub fn note_watchdog(&self) {
         self.words()[HAS_WATCHDOG].store(1, SeqCst);
+    }
+
+    pub fn is_hard(&self) -> bool {
+        self.words()[IS_HARD].load(SeqCst) != 0
+    }
+
+    pub fn set_hard(&self, is_hard: bool) {
+        self.words()[IS_HARD].store(is_hard.into(), SeqCst);
     }
 
     pub fn set_clean(&self, is_clean: bool) {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use glockworks_fuse::abi::{self, TransferIn, opcode};
 use glockworks_fuse::request::Request;
 use glockworks_machine::Machine;
-use glockworks_machine::linux::killer::{Barred, has_been_killed};
+use glockworks_machine::linux::killer::{Barred, has_been_killed, is_ending_by_signal};
 use nix::errno::Errno;
 use rustc_hash::{FxHashMap, FxHashSet};
 use zerocopy::IntoBytes;
@@ -70,7 +70,7 @@ impl Cover {
         }
     }
 
-    pub fn take(&mut self, mut request: Request) {
+    pub fn take(&mut self, request: Request) {
         let abi::InHeader { opcode, unique, node, .. } = request.header;
         if request.is_write_back() {
             return match self.keep(&request, &request.to_message()) {
@@ -100,15 +100,31 @@ impl Cover {
                 }
                 self.held.push(request);
             }
-            (_, Some(error)) => {
-                self.machine.fail(unique, request.passing_error().unwrap_or(error));
-                // Nobody retries a close, and few an unlock, so they must still take effect.
-                if request.drops_locks() && self.unlocks.insert((node, request.body.clone())) {
-                    // Its thread moves on, so the daemon must not wait to see what that asks for.
-                    request.header.thread = 0;
-                    self.held.push(request);
-                }
-            }
+            (_, Some(error)) => self.fail(request, error),
+        }
+    }
+
+    fn fail(&mut self, mut request: Request, error: Errno) {
+        self.machine.fail(request.header.unique, request.passing_error().unwrap_or(error));
+        // Nobody retries a close, and few an unlock, so they must still take effect.
+        if request.drops_locks() && self.unlocks.insert((request.header.node, request.body.clone()))
+        {
+            // Its thread moves on, so the daemon must not wait to see what that asks for.
+            request.header.thread = 0;
+            self.held.push(request);
+        }
+    }
+
+    /// The kernel lets no program end while it has a request that has been read.
+    pub fn release_the_dying(&mut self) {
+        let is_dying = |request: &mut Request| {
+            let abi::InHeader { opcode, thread, .. } = request.header;
+            !matches!(opcode, opcode::RELEASE | opcode::RELEASEDIR | opcode::INTERRUPT)
+                && thread != 0
+                && self.machine.glance(thread, "status").is_ok_and(|it| is_ending_by_signal(&it))
+        };
+        for request in Vec::from_iter(self.held.extract_if(.., is_dying)) {
+            self.fail(request, Errno::EIO);
         }
     }
 

@@ -79,6 +79,8 @@ const REPLACEMENT_PAUSE: Duration = Duration::from_millis(100);
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 /// A daemon that knows that it is fenced kills the holders itself, unless it freezes first.
 const DAEMONS_TURN: Duration = Duration::from_secs(15);
+/// On a hard mount, for programs that a signal has ended while their calls are held.
+const RELEASE_INTERVAL: Duration = Duration::from_millis(250);
 const NAME: &str = "glock-supervise";
 
 /// A thread that starts a process. It waits for as long as a user holds the lock of `/proc`, so no
@@ -325,6 +327,7 @@ impl Supervisor {
         let (mut killing, mut has_searched) = (Fuse::terminated(), false);
         let (mut hiding, mut hidden_early) = (Fuse::terminated(), FxHashSet::default());
         let clean_by = self.board.has_watchdog().then(|| now() + feeder::LONGEST_LAPSE);
+        let (mut is_patient, mut release_at) = (self.board.is_hard(), now());
         self.report(Report::Covering);
         loop {
             match order.take() {
@@ -338,7 +341,7 @@ impl Supervisor {
                     hide_at = must_hide.then_some(stats_end);
                     daemons_turn_ends = Some(now() + DAEMONS_TURN);
                 }
-                Some(Order::Refuse) => refuse_at = now(),
+                Some(Order::Refuse) => (refuse_at, is_patient) = (now(), false),
                 Some(Order::HandBack) => is_handing_back = true,
                 Some(Order::Abort) => {
                     self.refuse(&mut cover, Errno::ENOTCONN).await;
@@ -382,6 +385,14 @@ impl Supervisor {
             }
             if is_clean && must_hide && has_searched {
                 self.board.set_clean(true);
+            }
+            if is_patient && now() >= release_at {
+                cover.release_the_dying();
+                release_at = now() + RELEASE_INTERVAL;
+                // A held call may be what keeps the kernel from becoming clean, which others wait for.
+                if is_clean || !(is_asked || is_told || must_hide) {
+                    refuse_at = now() + Deadline::LIMIT;
+                }
             }
             // The farm is waiting, perhaps for a page that one of a frozen daemon's calls has locked.
             if is_asked && cover.purge.is_stuck() {
@@ -428,6 +439,7 @@ impl Supervisor {
                     files.iter().for_each(|&file| self.report(Report::Hidden(file)));
                     hiding = ends::hide(&self.machine, &self.board, files, Duration::ZERO).boxed_local().fuse();
                 }
+                () = sleep_until(release_at), if is_patient => {}
                 () = &mut hiding, if !hiding.is_terminated() => {}
                 barred = &mut killing, if !killing.is_terminated() => cover.bar(barred.unwrap_or_default()),
                 () = cover.purge.advance(), if !cover.purge.is_done() => {

@@ -259,6 +259,10 @@ impl Link {
         self.0.board.publish_lease(lease_left);
     }
 
+    pub fn publish_hardness(&self, is_hard: bool) {
+        self.0.board.set_hard(is_hard);
+    }
+
     pub fn publish_member(&self, member: Option<Incarnation>) {
         self.0.board.publish_member(member);
     }

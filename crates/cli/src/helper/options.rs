@@ -12,6 +12,8 @@ Separated by commas. Mounts are always nosuid and nodev. nodiratime, lazytime, u
 
 ro, rw, noexec, exec, noatime, relatime: as for any file system. remount changes them.
 
+hard, soft: while the disk is away, calls wait until it is back, or fail after 25 s. The default is soft. remount does not change it.
+
 name=NAME: what `glockworks status` calls this node. The default is the machine's name.
 
 address=IP: where other nodes reach it. The default is the address that reaches the store, or else the masters.
@@ -30,6 +32,8 @@ pub struct Options {
     // measured. It is off because it needs a mount that is already there. Give it to change such a
     // mount. See journal/mounting-from-fstab.md.
     pub remount: bool,
+    // `Timing` says what this gains, and why it is off. See journal/waiting-for-the-disk.md.
+    pub is_hard: bool,
     pub name: Option<String>,
     pub address: Option<IpAddr>,
     pub timeout: Option<Duration>,
@@ -41,6 +45,7 @@ impl Options {
         let mut options = Self {
             restrictions: Restrictions::default(),
             remount: false,
+            is_hard: false,
             name: None,
             address: None,
             timeout: Some(Duration::from_secs(60)),
@@ -51,6 +56,7 @@ impl Options {
                 ("ro" | "rw", "") => options.restrictions.read_only = word == "ro",
                 ("noexec" | "exec", "") => options.restrictions.no_exec = word == "noexec",
                 ("noatime" | "relatime", "") => options.restrictions.no_atime = word == "noatime",
+                ("hard" | "soft", "") => options.is_hard = word == "hard",
                 ("remount", "") => options.remount = true,
                 ("name", name) => {
                     crate::certify::check_name(name)?;

@@ -51,6 +51,7 @@ pub(super) fn arguments(
     words.extend(options.name.iter().map(|name| format!("--name={name}").into()));
     words.extend(options.address.iter().map(|address| format!("--address={address}").into()));
     words.extend(options.timeout.is_none().then(|| "--await-controller".into()));
+    words.extend(options.is_hard.then(|| "--hard".into()));
     Ok(words)
 }
 

@@ -46,6 +46,10 @@ pub struct Arguments {
     /// Leave files' times of access as they are
     #[arg(long)]
     no_atime: bool,
+    // `Timing` says what this gains, and why it is off. See journal/waiting-for-the-disk.md.
+    /// Have calls wait while the disk is away, in place of failing after 25 s
+    #[arg(long)]
+    hard: bool,
     /// What the mount table shows. `mount -a` compares it with the line in fstab.
     #[arg(long, hide = true, default_value = "glockworks")]
     source: String,
@@ -97,7 +101,10 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     super::become_daemon(&name);
 
     block_on(async {
-        let (mut environment, member) = wiring.membership(&name).await?;
+        let (mut environment, mut member) = wiring.membership(&name).await?;
+        if arguments.hard {
+            member.timing = config.timing.harden(member.timing);
+        }
         if let Some(path) = config.trace_file(&name)? {
             let mut file = TraceFile::open(path)?;
             file.has_fences = config.ceph.is_some();

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use glockworks_lock::{Incarnation, LockId, Mode};
 use glockworks_net::Sender;
@@ -26,6 +27,12 @@ pub struct Register {
     pub latest: Cell<Instant>,
     /// For each victim: when its fencing began, and the step that it is at.
     pub fencings: RefCell<BTreeMap<Incarnation, (Instant, &'static str)>>,
+}
+
+impl Register {
+    pub fn longest_wait(&self) -> Duration {
+        self.waits.borrow().iter().map(|(_, it)| it.3.elapsed()).max().unwrap_or_default()
+    }
 }
 
 impl Locking {

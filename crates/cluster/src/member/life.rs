@@ -10,6 +10,7 @@ use glockworks_runtime::{Tasks, sleep};
 use tokio::sync::Notify;
 
 use super::{Environment, Flushes, Lease, Masters, Reach};
+use crate::timing::LATE;
 use crate::view::Candidate;
 use crate::{Timing, TraceEvent, View};
 
@@ -84,6 +85,12 @@ impl Life {
             false => self.lease.disk.silent_for(),
         };
         self.owners_disk.silent_for().max(lease)
+    }
+
+    /// Whether this is a hard mount whose calls' time stands still. A flush that hangs counts too.
+    pub(super) fn is_awaiting_disk(&self) -> bool {
+        let silence = || self.owners_disk.silent_for().max(self.lease.disk.silent_for());
+        self.timing.is_hard && (self.lease.is_without_disk() || silence() >= LATE)
     }
 
     pub(super) fn trace(&self, event: TraceEvent) {

@@ -423,7 +423,20 @@ impl Core {
             self.life.flush_for_comparison();
             self.calling.watch_peers();
             self.give_up_unheard_records();
+            if self.life.timing.is_hard {
+                self.outwait_disk();
+            }
             let _ = timeout_at(next_beat(PULSE), self.life.news.notified()).await;
+        }
+    }
+
+    fn outwait_disk(&self) {
+        // A holder may be waiting for a flush, and only one of our own shows that they all hang.
+        if self.locking.register.longest_wait() >= DEFAULT_WAIT / 5 {
+            self.life.flushes.is_one_wanted.set(true);
+        }
+        if self.life.is_awaiting_disk() {
+            self.locking.drive(|client, now| client.reprieve_waits(now + DEFAULT_WAIT));
         }
     }
 

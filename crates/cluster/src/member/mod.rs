@@ -127,6 +127,8 @@ pub struct Silences {
     pub master: Duration,
     /// Of the oldest request that the disk has not answered.
     pub disk: Duration,
+    /// The mount is hard, and its disk is away. No call may run out of time meanwhile.
+    pub is_disk_awaited: bool,
 }
 
 /// Dropping it without [`leave`](Self::leave) is a crash: the others fence it and replay its slot.
@@ -177,7 +179,18 @@ impl Member {
 
     pub fn silences(&self) -> Silences {
         let master = self.core.life.masters.longest_silence(&self.view());
-        Silences { master, disk: self.core.life.disk_silent_for() }
+        let (disk, is_disk_awaited) =
+            (self.core.life.disk_silent_for(), self.core.life.is_awaiting_disk());
+        Silences { master, disk, is_disk_awaited }
+    }
+
+    pub fn is_hard(&self) -> bool {
+        self.core.life.timing.is_hard
+    }
+
+    /// No work runs out of time before this. On a hard mount, it all has its time afresh once the disk is back.
+    pub fn reprieve(&self) -> Instant {
+        self.core.locking.reprieve()
     }
 
     /// Resolves when this incarnation is over, for whatever reason.

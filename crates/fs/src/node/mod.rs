@@ -179,7 +179,7 @@ impl Node {
         let Lifetime { ended, ending, .. } = &self.lifetime;
         tokio::select! {
             biased;
-            result = deadline.limit(deadline.governs(attempts)) => result?,
+            result = deadline.limit_with(|| self.member.reprieve(), deadline.governs(attempts)) => result?,
             () = ending.until(|| ended.get()) => Err(Error::Fenced),
         }
     }

@@ -16,6 +16,8 @@ pub(super) struct Context {
     pub settings: ClientSettings,
     /// The time of the event being handled.
     pub now: Instant,
+    /// No wait for a glock runs out before this.
+    pub reprieve: Instant,
     pub links: Links,
     pub actions: VecDeque<ClientAction>,
     /// At most one for each glock, and none for an idle one.
@@ -40,6 +42,7 @@ impl Context {
         Self {
             settings,
             now: Instant::ORIGIN,
+            reprieve: Instant::ORIGIN,
             links: Links::default(),
             actions: VecDeque::new(),
             alarms: BTreeSet::new(),

@@ -302,6 +302,15 @@ impl Client {
         self.context.impossible_grant.take().map_or(Ok(()), Err)
     }
 
+    /// No wait for a glock runs out before `until`, whatever its request says.
+    pub fn reprieve_waits(&mut self, until: Instant) {
+        self.context.reprieve = until;
+    }
+
+    pub fn reprieve(&self) -> Instant {
+        self.context.reprieve
+    }
+
     pub fn next_timeout(&self) -> Option<Instant> {
         let alarm = self.context.alarms.first().map(|&(due, _)| due);
         [alarm, self.excuses.due, self.records.next_timeout()].into_iter().flatten().min()

@@ -6,6 +6,8 @@
 //! A call that is queued in the kernel cannot be failed, so the requests ahead of it must end.
 //! In an outage they all do, together: see [`Outages`]. On a cluster that is merely slow, a request
 //! is failed only for the sake of an overdue call of its own user, who must be in one of the [`Jams`].
+//!
+//! On a hard mount, every call starts afresh for as long as the disk is away.
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
@@ -19,6 +21,7 @@ use glockworks_fs::interface::Deadline;
 use glockworks_fuse::abi::opcode;
 use glockworks_fuse::request::Request;
 use glockworks_machine::Machine;
+use glockworks_machine::linux::killer::is_ending_by_signal;
 use glockworks_runtime::{Instant, now, sleep};
 use glockworks_supervisor::Link;
 use nix::errno::Errno;
@@ -54,6 +57,8 @@ pub struct Deadlines {
     is_resting: Cell<bool>,
     ages: RefCell<Option<Ages>>,
     last_slow: Cell<Instant>,
+    /// No call counts as older than this.
+    fresh_start: Cell<Instant>,
     outages: Cell<Outages>,
     jams: RefCell<Jams>,
     /// A request that is answered after its deadline may well have succeeded.
@@ -89,7 +94,7 @@ impl Deadlines {
         let thread = if request.is_write_back() { 0 } else { thread };
         let name = request.pages_to_fill().map_or(FxBuildHasher.hash_one(name), |it| it.start);
         let step = Step { thread, user: request.header.user, operation, inode, name };
-        let (now, came) = (now(), request.came);
+        let (now, came) = (now(), request.came.max(self.fresh_start.get()));
         if is_timed && now - came >= SLOW {
             self.note_slow_request(came);
         }
@@ -126,6 +131,29 @@ impl Deadlines {
         self.parked.borrow().iter().for_each(|(_, parked)| parked.deadline.expire());
     }
 
+    /// Gives every call all of its time again, those in the kernel's queues too.
+    pub fn start_afresh(&self) {
+        self.fresh_start.set(now());
+        self.ages.take();
+        self.jams.take();
+        self.outages.take();
+        for (_, parked) in self.parked.borrow_mut().iter_mut() {
+            (parked.came, parked.began) = (now(), now());
+            parked.deadline.renew();
+        }
+    }
+
+    /// The kernel lets no program end while it has a request that has been read.
+    fn release_the_dying(&self, machine: &dyn Machine) {
+        let is_dying =
+            |thread| machine.glance(thread, "status").is_ok_and(|it| is_ending_by_signal(&it));
+        for (_, it) in self.parked.borrow().iter() {
+            if it.step.thread != 0 && is_dying(it.step.thread) {
+                it.deadline.expire();
+            }
+        }
+    }
+
     fn beginning(&self, step: Step, came: Instant, now: Instant) -> Instant {
         if step.thread == 0 || self.ages.borrow().is_none() {
             return came;
@@ -150,17 +178,28 @@ impl Deadlines {
     ) -> Infallible {
         tokio::select! {
             biased;
-            never = self.watch(link, silences) => never,
+            never = self.watch(&**machine, link, silences) => never,
             never = self.take_censuses(machine, link) => never,
         }
     }
 
-    async fn watch(&self, link: &Link, silences: &dyn Fn() -> Silences) -> Infallible {
+    async fn watch(
+        &self,
+        machine: &dyn Machine,
+        link: &Link,
+        silences: &dyn Fn() -> Silences,
+    ) -> Infallible {
         loop {
             self.until_needed().await;
             let due = now() + TICK;
             sleep(TICK).await;
             self.jams.borrow_mut().note_own_stall(due.elapsed());
+            let silences = silences();
+            if silences.is_disk_awaited {
+                self.start_afresh();
+                self.release_the_dying(machine);
+                continue;
+            }
             self.follow_renewals();
             let earliest = self.parked.borrow().iter().map(|(_, it)| it.came).min();
             let busy = self.jams.borrow().busy_since(now()).filter(|it| it.elapsed() >= CALM);
@@ -170,7 +209,7 @@ impl Deadlines {
                 self.ages.take();
             }
             self.follow(|ages| ages.review_queues(now()));
-            self.observe(silences());
+            self.observe(silences);
             self.expire_for_the_kernels_queues();
             link.publish_oldest_call(self.oldest_call().map(Instant::elapsed));
         }

@@ -28,6 +28,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use glockworks_cluster::Incarnation;
+use glockworks_cluster::Timing;
 use glockworks_fs::interface::InodeId;
 use glockworks_fs::{JournalRecovery, Settings};
 use glockworks_lock::{ClientSettings, HotPolicy, MasterSettings};
@@ -161,7 +162,12 @@ impl Simulation {
     }
 
     pub async fn start_under(upper: Upper, shape: Shape) -> Rc<Self> {
+        Self::start_with_timing(upper, shape, Timing::default()).await
+    }
+
+    pub async fn start_with_timing(upper: Upper, shape: Shape, timing: Timing) -> Rc<Self> {
         let simulation = Self::prepare(upper, shape).await;
+        simulation.farm.timing.set(timing);
         simulation.boot().await;
         simulation
     }

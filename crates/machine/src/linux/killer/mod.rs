@@ -141,6 +141,20 @@ pub fn has_been_killed(status: &[u8]) -> bool {
     ["SigPnd:", "ShdPnd:"].into_iter().filter_map(|name| field_of(status, name)).any(has_kill)
 }
 
+/// As [`has_been_killed`], and also while a program that another signal has ended closes its files.
+/// That signal stays pending.
+pub fn is_ending_by_signal(status: &[u8]) -> bool {
+    use libc::{SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH};
+    let set = |name| field_of(status, name).and_then(|it| u64::from_str_radix(it, 16).ok());
+    let union =
+        |names: &[&'static str]| names.iter().fold(0, |all, &it| all | set(it).unwrap_or(0));
+    let harmless = [SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH];
+    let spared = harmless
+        .iter()
+        .fold(union(&["SigBlk:", "SigIgn:", "SigCgt:"]), |all, it| all | 1 << (it - 1));
+    union(&["SigPnd:", "ShdPnd:"]) & !spared != 0
+}
+
 fn has_kill(signals: &str) -> bool {
     u64::from_str_radix(signals, 16).is_ok_and(|it| it & 1 << (libc::SIGKILL - 1) != 0)
 }

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
+use glockworks_cluster::Timing;
 use glockworks_lock::HotPolicy;
 use libc::{O_APPEND, O_CREAT, O_RDONLY, O_RDWR, O_WRONLY};
 
@@ -31,6 +32,13 @@ pub async fn simulate() {
 
 /// Two nodes, each with the same number of programs, which all map one file.
 pub(super) async fn set_the_stage(programs_per_node: Range<u64>) -> (Stage, Vec<Actor>) {
+    set_the_stage_with(Timing::default(), programs_per_node).await
+}
+
+pub(super) async fn set_the_stage_with(
+    timing: Timing,
+    programs_per_node: Range<u64>,
+) -> (Stage, Vec<Actor>) {
     let world = world();
     let shape = Shape {
         nodes: 2,
@@ -41,7 +49,7 @@ pub(super) async fn set_the_stage(programs_per_node: Range<u64>) -> (Stage, Vec<
         creates_in_a_storm: u32::MAX,
         longest_rest: Duration::from_secs(world.dice.pick(&[1, 10, 30])),
     };
-    let simulation = Simulation::start_under(Upper::RealMount, shape).await;
+    let simulation = Simulation::start_with_timing(Upper::RealMount, shape, timing).await;
     let stage = Stage::new(&simulation, String::new());
     let host = stage.cast(0, 0, Temper::PROMPT);
     for folder in FOLDERS {
