@@ -1524,3 +1524,13 @@ This is a model's reading, up to 57dd9180. It had written none of these. It ran 
 | Change | Why |
 |---|---|
 | `a_revoked_machine_is_shut_out_for_good…` waits until `status` names the machine only as absent. It waited until it was not named | Out of date, and it failed every time. The new form also fails if `status` itself does. It was not read independently |
+
+## With hard mounts
+
+| Change | Why |
+|---|---|
+| `settings_that_do_not_fit_together_are_refused_by_name` refuses a `disk_outage` of 901, where it was 601 | [The limit is now 900](waiting-for-the-disk.md). It was not read independently |
+| `a_line_in_fstab_mounts…` also gives `hard` to one mount | It only adds |
+| P13 and P45 have an exception for a hard mount | That is what the option is for. The default is unchanged |
+
+[Hiding ends exactly](hiding-ends-exactly.md) changed no test. The model's sleeping threads now show the kernel's entry at the end of their stacks, as Linux's do.

@@ -34,6 +34,7 @@ A silent machine's files thus wait about 17.5 s. The aim was 15. A timeout of 5 
 | At the lapse the feeder asks for proof, as a neighbour does | That word says that the member will never have a lease again. Every long outage would fence the whole farm |
 | Under an agent, reset a machine that has files open | It would keep the rule that [such a machine loses its power](a-machine-in-use-loses-power.md). But a long outage of the store would then reset every busy machine |
 | On by default | Not done. It is no proof in a guest that is paused, and nothing tells that from a real machine. And every test that mounts as a farm does would open its host's device |
+| On by default only on a real machine with a hardware device | Not built. A guest can hide that it is one, and QEMU's usual chipset has a watchdog, so a wrong guess would give stale data with no setting to blame. Nothing says whether a workstation will be suspended. And an upgrade would start to reset machines with code that no hardware watchdog has run |
 
 A node that starts after a feeder was killed must not feed the watchdog again, or the dead node's word is broken. A mark in `/run` stops it.
 

@@ -1,6 +1,6 @@
 # needs: kind=waits cores=2 seconds=65
 """The store is killed, and is away for 40 s, or for $OUTAGE. Every job that needs it dies with `EIO` after 25 s.
-Right: on a hard mount its calls wait, it keeps its lock, and a signal can end it meanwhile. The third node is soft, and still fails in time.
+Right: on a hard mount its calls wait, it keeps its lock, and a signal can end it meanwhile. The third node is soft, still fails in time, and is then killed.
 On the second node the masters do not bridge the lease, so there the supervisor holds the calls."""
 from tools import *
 OUTAGE, HARD = int(os.environ.get("OUTAGE", 40)), [0, 1]
@@ -9,7 +9,7 @@ OUTAGE, HARD = int(os.environ.get("OUTAGE", 40)), [0, 1]
 def remount_hard(node, timing):
     config = f"{DIR}/hard-{node}.toml"
     with open(config, "w") as file: file.write(open(DIR + "/cluster.toml").read().replace("[timing]", "[timing]\n" + timing))
-    stop(f"node-{node}")
+    os.chmod(config, 0o644), stop(f"node-{node}")
     subprocess.Popen([BIN, "mount", M[node], "--hard", "--name", f"hard-{node}", "--config", config], stderr=open(f"{DIR}/log/hard-{node}", "w"))
     until(lambda: os.path.ismount(M[node]))
 
@@ -48,7 +48,8 @@ def main():
 
     os.kill(pid("store"), signal.SIGKILL); back_at = time.time() + OUTAGE
     until(lambda: ending_of(soft) is not None); assert ending_of(soft) == 5
-    time.sleep(5); assert logged("the node has no lease", "hard-1") and not logged("the node has no lease", "hard-0")
+    os.kill(pid("node-2"), signal.SIGKILL), time.sleep(5)
+    assert logged("the node has no lease", "hard-1") and not logged("the node has no lease", "hard-0")
     if any(ending_of(it) is not None for it in [*jobs, *victims]): print("a job has died"); return True
     for victim, number in victims.items(): os.kill(victim, number)
     until(lambda: all(ending_of(victim) == number for victim, number in victims.items()))
@@ -60,11 +61,11 @@ def main():
     held = [is_held(node) for node in HARD]; is_over[0] = 1; endings = [wait(it) for it in jobs]
     print("the jobs ended with", endings, "and their locks were held:", held)
     if any(endings) or not all(held): return True
-    log, frame = open(M[2] + "/log", "rb").read(), open(M[2] + "/frame", "rb").read()
     for node in HARD:
+        log, frame, out = [open(f"{M[1 - node]}/{name}", "rb").read() for name in ("log", "frame", f"out-{node}")]
         assert [step for writer, step in zip(log[::2], log[1::2]) if writer == node] == list(range(1, steps[node] + 1))
-        assert frame[node << 12] == steps[node] == open(f"{M[2]}/out-{node}", "rb").read()[0]
-    assert not logged("marked dead")
+        assert frame[node << 12] == steps[node] == out[0]
+    assert not logged("this incarnation is over", "hard")
 
 
 del M[3:]

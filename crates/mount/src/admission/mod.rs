@@ -3,6 +3,6 @@
 pub(crate) mod context;
 pub(crate) mod deadlines;
 mod jams;
-mod outages;
+pub(crate) mod outages;
 mod permissions;
 pub(crate) mod shares;

@@ -13,7 +13,7 @@ use glockworks_runtime::Instant;
 
 /// A master that fails is replaced sooner than this, and so is a store that is restarted at once.
 /// A longer silence is an outage, which no user can feign.
-const OUTAGE: Duration = Duration::from_secs(5);
+pub const OUTAGE: Duration = Duration::from_secs(5);
 /// After an outage, calls can be slow for this long, while the masters rebuild their tables.
 const AFTERMATH: Duration = Duration::from_secs(5);
 /// Without a master, the disk and the locks that the node has still work, and need time to. This

@@ -25,6 +25,9 @@ pub struct Gateway {
     pub callers: Callers,
     pub own_calls: OwnCalls,
     pub(super) detours: Detours,
+    /// On a hard mount, a call that is under way may have outwaited the disk. What it has been told
+    /// must then not be forgotten for its age.
+    pub may_have_old_calls: Cell<bool>,
     next_number: Cell<u64>,
 }
 
@@ -43,6 +46,7 @@ impl Gateway {
             callers,
             own_calls,
             detours,
+            may_have_old_calls: Cell::new(false),
             next_number,
         })
     }

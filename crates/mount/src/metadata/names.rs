@@ -99,8 +99,13 @@ impl NameCache {
 
     /// Drops the records that have run out.
     pub fn sweep(&self) {
-        self.records.sweep(|it, now| if it.prune(now) { Need::ForAWhile } else { Need::None });
-        self.protections.borrow_mut().sweep();
+        let has_old_calls = self.gateway.may_have_old_calls.get();
+        self.records.sweep(
+            |it, now| if it.prune(now, has_old_calls) { Need::ForAWhile } else { Need::None },
+        );
+        if !has_old_calls {
+            self.protections.borrow_mut().sweep();
+        }
         self.familiarity.borrow_mut().sweep();
     }
 

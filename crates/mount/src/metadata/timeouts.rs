@@ -78,8 +78,9 @@ impl Given {
     }
 
     /// A call that has found a name in the cache goes on using it after its timeout.
-    fn may_be_in_use(self, now: Instant) -> bool {
-        self.may_be_cached(now) || self.child.is_some() && now < self.end(now) + Deadline::LIMIT
+    fn may_be_in_use(self, now: Instant, has_old_calls: bool) -> bool {
+        self.may_be_cached(now)
+            || self.child.is_some() && (has_old_calls || now < self.end(now) + Deadline::LIMIT)
     }
 
     /// Replies can be taken in out of order, so the older one may be the one that stays.
@@ -100,10 +101,10 @@ impl Metadata {
     }
 
     /// Forgets what has run out, and says whether anything is left.
-    pub fn prune(&mut self, now: Instant) -> bool {
+    pub fn prune(&mut self, now: Instant, has_old_calls: bool) -> bool {
         self.attributes.take_if(|given| !given.may_be_cached(now));
         self.listing.take_if(|_| self.attributes.is_none());
-        self.names.retain(|_, given| given.may_be_in_use(now));
+        self.names.retain(|_, given| given.may_be_in_use(now, has_old_calls));
         self.names.shrink_to(2 * self.names.len());
         self.recall.take_if(|recall| recall.peek().is_some());
         self.unseen.take_if(|unseen| !unseen.names.values().any(|it| it.may_be_cached(now)));
@@ -334,8 +335,9 @@ impl NameCache {
         self.recalls.count(inode);
         let mut awaited =
             self.awaited(|answer| answer.has_name_in(inode) || answer.has_attributes_of(inode));
+        let has_old_calls = self.gateway.may_have_old_calls.get();
         let outstanding = self.records.existing(inode, |metadata| {
-            metadata.prune(now());
+            metadata.prune(now(), has_old_calls);
             let names = std::mem::take(&mut metadata.names);
             let lasting = std::mem::take(&mut metadata.absences).lasting;
             (metadata.attributes.take(), names, lasting, metadata.recall.clone())
@@ -352,7 +354,7 @@ impl NameCache {
         let lapses = self.lapsed_in(inode).map(|lapsed| lapsed.expiry);
         self.overtake(inode, &in_use, join_all(recall.iter().cloned().chain(lapses)).map(drop));
         // The budget counts records by the node's locks, so in a scan they must go as fast as those do.
-        if self.records.existing(inode, |it| it.prune(now())) == Some(false) {
+        if self.records.existing(inode, |it| it.prune(now(), has_old_calls)) == Some(false) {
             self.records.remove(inode);
         }
         join_all(recall).map(drop).boxed_local()

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use glockworks_fs::access::{Credentials, Protection};
-use glockworks_fs::interface::{Attributes, Error, InodeId, MovedDirectory, Operations};
+use glockworks_fs::interface::{Attributes, Deadline, Error, InodeId, MovedDirectory, Operations};
 use glockworks_fuse::abi::opcode;
 use glockworks_runtime::{Instant, now};
 use nix::errno::Errno;
@@ -33,7 +33,7 @@ use crate::callers::watches::SystemCall;
 use crate::metadata::changes::{Name, Place};
 use crate::metadata::lapses::Withheld;
 
-/// Longer than any call lasts.
+/// Longer than any call lasts, unless it has outwaited the disk.
 const TRAIL_LIFE: Duration = Duration::from_secs(60);
 /// A thread that has sent nothing for this long is not going to come for its [`Refusal`].
 const REFUSAL_LIFE: Duration = Duration::from_secs(5);
@@ -188,12 +188,12 @@ impl Trails {
         matches!(refusal, Some((Refusal::Given(_), _)))
     }
 
-    pub fn sweep(&mut self) {
+    pub fn sweep(&mut self, has_old_calls: bool) {
         self.by_thread.retain(|_, trail| {
             trail.refusal.take_if(|(refusal, _)| {
                 matches!(refusal, Refusal::Due(_)) && trail.last_seen.elapsed() > REFUSAL_LIFE
             });
-            trail.last_seen.elapsed() < TRAIL_LIFE
+            has_old_calls || trail.last_seen.elapsed() < TRAIL_LIFE
         });
         self.latest.retain(|(_, thread)| self.by_thread.contains_key(thread));
     }
@@ -344,7 +344,9 @@ impl<F: Operations> Names<F> {
     ) -> Outcome<Pair> {
         let (pass, directories) = (call.second_pass().unwrap_or_default(), [name.0, place.0]);
         let is_frozen = || directories.iter().all(|&it| pass.has_frozen(it));
-        for _ in 0..MOST_PROOFS {
+        let (deadline, mut proofs) = (Deadline::current(), 0);
+        while proofs < MOST_PROOFS {
+            let began = now();
             for directory in directories.into_iter().filter(|&it| !pass.has_frozen(it)) {
                 self.paths.freeze(&pass, directory).await?;
             }
@@ -358,6 +360,8 @@ impl<F: Operations> Names<F> {
             if was_frozen && is_frozen() {
                 return Ok(Pair::Together);
             }
+            // On a hard mount it may have been the disk that was slow.
+            proofs = if deadline.renewed_at() > began { 0 } else { proofs + 1 };
         }
         Err(Errno::EIO.into())
     }

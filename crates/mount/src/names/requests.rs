@@ -117,7 +117,7 @@ impl<F: Operations> Names<F> {
     }
 
     pub(crate) fn sweep_walks(&self) {
-        self.paths.walks.trails.borrow_mut().sweep();
+        self.paths.walks.trails.borrow_mut().sweep(self.gateway.may_have_old_calls.get());
         self.sweep_sightings();
         self.paths.sweep_attempts();
         self.paths.walks.departures.sweep();

@@ -188,11 +188,12 @@ impl Retries {
     }
 
     /// Returns the inodes to close.
-    fn sweep(&mut self) -> Vec<InodeId> {
+    fn sweep(&mut self, has_old_calls: bool) -> Vec<InodeId> {
         let is_over = |Retry { last_seen, pass, .. }: &Retry| {
             let goes_on = |pass: &SecondPass| {
                 pass.steps_ended < pass.steps_taken
-                    || !pass.has_left.get() && last_seen.elapsed() < Deadline::LIMIT
+                    || !pass.has_left.get()
+                        && (has_old_calls || last_seen.elapsed() < Deadline::LIMIT)
             };
             last_seen.elapsed() > RETRY_WINDOW && !pass.as_deref().is_some_and(goes_on)
         };
@@ -220,7 +221,10 @@ impl<F: Operations> Paths<F> {
     /// A pass that was forgotten would be taken for a first, and told to start over once more.
     pub(super) fn sweep_retries(&self) {
         let mut retries = self.walks.retries.borrow_mut();
-        retries.sweep().into_iter().for_each(|inode| self.cx.filesystem.close(inode));
+        retries
+            .sweep(self.gateway.may_have_old_calls.get())
+            .into_iter()
+            .for_each(|inode| self.cx.filesystem.close(inode));
         let silent = retries.0.iter().filter(|(_, it)| it.last_seen.elapsed() > LONG_SILENCE);
         for (&thread, pass) in silent.filter_map(|(thread, it)| Some((thread, it.pass.as_ref()?))) {
             let caller = Caller { thread, inode: self.gateway.root.get(), may_block: false };

@@ -9,6 +9,7 @@ use nix::errno::Errno;
 
 use super::waits::{any_call, clear_the_stage, set_the_stage_with};
 use super::{Actor, Stage};
+use crate::devices::Host;
 use crate::farm::Fault;
 use crate::kernel::Call;
 use crate::world::world;
@@ -29,10 +30,18 @@ pub async fn simulate() {
     let fault = world.dice.pick(&[Fault::StallDisk, Fault::StallDisk, Fault::StallFlushes]);
     let lead = world.dice.duration(Duration::ZERO..Duration::from_secs(10));
     let end = world.now() + lead + length;
-    let may_lapse = disk_outage < LONGEST_DISK_OUTAGE;
+    // That ends the bridge.
+    let loses_a_master = world.dice.one_in(4);
+    let may_lapse = disk_outage < LONGEST_DISK_OUTAGE || loses_a_master;
+    let lose_a_master = async {
+        if loses_a_master {
+            world.sleep(world.dice.duration(Duration::ZERO..length)).await;
+            Fault::Kill(Host::Master(0)).inflict(farm, Duration::from_secs(10)).await;
+        }
+    };
     let trouble = async {
         world.sleep(lead).await;
-        fault.inflict(farm, length).await;
+        join(fault.inflict(farm, length), lose_a_master).await;
     };
     let work = join_all(actors.iter().map(|actor| work_past(&stage, actor, end, may_lapse)));
     join(farm.episode(Vec::new(), true, trouble), work).await;
