@@ -143,7 +143,8 @@ impl<F: Operations> FileData<F> {
                     None => true,
                 }
             };
-            if punch.may_zero_stores() || punch.may_drop_stores.get() && has_dropped_stores().await
+            if cache.pages.may_have_zeroed_stores(&punch).await
+                || punch.may_drop_stores.get() && has_dropped_stores().await
             {
                 tracing::warn!(inode = inode.0, "a punch has wiped stores that raced with it");
                 durability.borrow_mut().note_loss(inode, Errno::EIO);
@@ -186,11 +187,13 @@ impl<F: Operations> FileData<F> {
             punch.is_in_use.update(|was| was || !punch.has_reached(Phase::Held));
         }
         in_time(punch.reach(Phase::Held)).await?;
-        // A newcomer's store to a whole page would be counted, so plain readers share one search.
+        // A newcomer's store to a whole page would be counted, so plain readers share one search,
+        // unless that store could be taken for a straggler's.
         let needs_a_search = self.gate.fills_writable(inode)
             && (may_be_a_fault
                 || punch.has_an_edge_among(pages)
-                || punch.has_all_mappers.get().is_none());
+                || punch.has_all_mappers.get().is_none()
+                || punch.has_stopped_all_stores() && !punch.stragglers.is_empty());
         if needs_a_search {
             let _or_it_waits_for_us = timeout(USUAL_WIPE, punch.reach(Phase::Over)).await;
         }
@@ -247,6 +250,11 @@ impl<F: Operations> FileData<F> {
         let mut sleepers =
             Vec::from_iter(asker.into_iter().chain(needs_a_search.then_some(punch.thread)));
         sleepers.retain(|&thread| callers.may_await_a_fill(thread));
+        // The puncher's next store must not be taken for that of a mapper which was missed.
+        if needs_a_search && !self.can_find_every_mapper(inode) {
+            sleepers.retain(|&thread| thread != punch.thread);
+            sleepers.push(punch.thread);
+        }
         if sleepers.is_empty() && !needs_a_search {
             return;
         }
@@ -254,6 +262,7 @@ impl<F: Operations> FileData<F> {
         if needs_a_search {
             let file = (self.gateway.device.get(), inode);
             let has_all = callers.detain_mappers(file, punch.thread, &mut detained).await;
+            punch.may_miss_mappers.update(|may| may || !self.can_find_every_mapper(inode));
             if punch.extends_from.is_none() {
                 callers.enrol(&detained, punch.thread, &punch.stragglers).await;
             }
@@ -273,6 +282,13 @@ impl<F: Operations> FileData<F> {
             }
             drop(detained);
         });
+    }
+
+    /// A mapping that is made after a search must bring another, by dropping the file's pages. It does
+    /// that only for a handle that bypasses the cache.
+    fn can_find_every_mapper(&self, inode: InodeId) -> bool {
+        self.gateway.kernel.get().maps_direct_handles
+            && !self.files.handles.borrow().may_be_mapped_by_another_name(inode)
     }
 
     /// Whether a punch lets these pages be handed out in this poll.
