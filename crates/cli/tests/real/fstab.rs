@@ -65,7 +65,7 @@ fn a_line_in_fstab_mounts_remounts_outlives_a_crash_and_unmounts() {
         grep three mnt/0/last
 
         cp /bin/true mnt/0/program
-        mount -t glockworks -o ro,noexec,hard "$PWD" "$point"
+        mount -t glockworks -o ro,noexec,hard,name=render-07 "$PWD" "$point"
         grep -qzx -- --hard /proc/$(node_pid)/cmdline
         refused 'Read-only' mkdir "$point/folder"
         refused 'Permission denied' "$point/program"
