@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use glockworks_disk::hearsay::{Milestone, Sighting};
-use glockworks_lock::{Incarnation, MasterId};
+use glockworks_lock::{Epoch, Incarnation, LockId, MasterId};
 use glockworks_net::MAX_FRAME_BYTES;
 use serde::{Deserialize, Serialize};
 
@@ -84,6 +84,25 @@ pub enum ToMaster {
     },
     /// From level 16. See [`View::watchdog_of`]. It comes before each pulse until the view has it.
     Watchdog(Duration),
+    /// From level 16. It comes before each pulse of a member that is at all slow.
+    Lag(Lag),
+    /// From level 16. These members have long left its calls unanswered. It comes with each pulse.
+    KeptWaitingBy(Vec<Incarnation>),
+    /// From level 16. The locks belong to one shard, which the member knows by this epoch.
+    WhoHolds {
+        number: u64,
+        locks: [LockId; 3],
+        epoch: Epoch,
+    },
+}
+
+/// What a member knows of its own slowness.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Lag {
+    /// How late this pulse is.
+    pub pause: Duration,
+    /// Its shortest round trip to a master.
+    pub distance: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -137,6 +156,8 @@ pub enum ToMember {
         member: Incarnation,
         inode: u64,
     },
+    /// From level 16. Answers [`ToMaster::WhoHolds`] of that number, if the shard is granting.
+    Holders(u64, Option<Vec<Incarnation>>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -212,6 +233,7 @@ impl Pulse {
         deeds(self) != deeds(before)
             || self.recovered != before.recovered
             || refusals(self) != refusals(before)
+            || self.lost_masters.len() > before.lost_masters.len()
             || (self.wish == Wish::Join && self.epoch != before.epoch)
             || (before.renewals == 0 && self.renewals > 0)
     }

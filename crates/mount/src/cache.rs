@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all};
-use glockworks_fs::interface::{InodeId, Interest, MovedDirectory, UpperCache};
+use glockworks_fs::interface::{InodeId, Interest, Memory, MovedDirectory, UpperCache};
 use glockworks_machine::Machine;
 use glockworks_machine::linux::background::BackgroundLimit;
 use glockworks_runtime::sleep;
@@ -70,20 +70,22 @@ impl KernelCache {
         })
     }
 
-    /// The kernel has dropped this inode, though it may have looked it up again since.
-    pub fn forgotten(&self, inode: InodeId, lookups: u64) {
+    /// The kernel has dropped this inode, though it may have looked it up again since. Returns whether
+    /// pages have gone with it.
+    pub fn forgotten(&self, inode: InodeId, lookups: u64) -> bool {
         self.metadata.protections.borrow_mut().forget(inode, lookups);
         if self.metadata.protections.borrow().get(inode).is_none() {
             self.gateway.generations.forget(self.gateway.node_of(inode));
             self.sizes.forget_size(inode);
             self.metadata.follower.forget(inode);
         }
-        if self.pages.has_pages(inode)
+        let have_gone = self.pages.has_pages(inode)
             && self.gateway.machine.invalidate_attributes(self.gateway.node_of(inode))
-                == Err(Errno::ENOENT)
-        {
+                == Err(Errno::ENOENT);
+        if have_gone {
             self.pages.pages_gone(inode);
         }
+        have_gone
     }
 
     pub fn sweep(&self) {
@@ -200,6 +202,14 @@ impl UpperCache for KernelCache {
 
     fn is_in_use(&self, inode: InodeId) -> bool {
         self.metadata.follower.is_held(inode)
+    }
+
+    fn memory_of(&self, inode: InodeId) -> Memory {
+        self.metadata.follower.memory_of(inode)
+    }
+
+    fn remembers_anything(&self) -> bool {
+        self.metadata.protections.borrow().inodes().next().is_some()
     }
 
     fn interest(&self, inode: InodeId) -> Interest {

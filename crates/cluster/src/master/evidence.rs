@@ -5,16 +5,17 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use glockworks_disk::hearsay::{Hearsay, Sighting};
-use glockworks_lock::{Incarnation, MasterId};
+use glockworks_lock::{Incarnation, LockId, MasterId};
 use glockworks_runtime::Instant;
 
 use super::notes::LatestRenewals;
+use super::toll::{Condition, Toll};
 use crate::fencing::lease_end;
 use crate::gauge::{Gauge, Grade};
-use crate::protocol::{MOST_COMPARED_PLACES, Progress, Pulse, Wish};
+use crate::protocol::{Lag, Loss, MOST_COMPARED_PLACES, Progress, Pulse, Wish};
 use crate::timing::{
     ABANDONED, COMPARISON, CONVALESCENCE, CROWD_PATIENCE, DISK_SILENCE, JUDGEMENT,
-    LASTING_SLIGHT_LAG, LASTING_TROUBLE, LATE, LONGEST_RESET, NOTICE, PROBATION,
+    LASTING_SLIGHT_LAG, LASTING_TROUBLE, LATE, LONG_PAUSE, LONGEST_RESET, PROBATION, PULSE,
 };
 use crate::view::{Candidate, HandBack};
 use crate::{Cause, Duty, Timing, View};
@@ -73,11 +74,14 @@ pub struct Witness {
     pub is_condemned: bool,
     /// Grades the link from this master to it.
     pub gauge: Gauge,
+    pub toll: Toll,
     linked: bool,
     /// It is live in the view, or awaits replay.
     is_member: bool,
     /// The start of an unbroken run of contact in both directions, and the last sign of it.
     contact: Option<(Instant, Instant)>,
+    /// When it last said that it had lost this master.
+    missed_me_at: Option<Instant>,
     renewed_at: Option<Instant>,
     /// Weighted: it grows slowly while many are in the same trouble.
     silence: Duration,
@@ -106,6 +110,28 @@ pub struct Witness {
 impl Witness {
     pub fn is_heard(&self, now: Instant) -> bool {
         self.linked && self.contact.is_some_and(|(_, last)| now - last < LATE)
+    }
+
+    fn is_steady(&self, now: Instant) -> bool {
+        self.is_heard(now) && self.contact.is_some_and(|(since, _)| now - since >= STEADY)
+    }
+
+    fn condition(&self, me: MasterId, view: &View, now: Instant) -> Condition {
+        if self.link(me) == Grade::Bad && self.pulse.has_trouble_with_most(view)
+            || self.has_a_bad_disk_link(now)
+        {
+            Condition::BadLink
+        } else if self.contact.is_some_and(|(_, last)| now - last < PULSE + JUDGEMENT) {
+            Condition::Prompt
+        } else {
+            Condition::Quiet
+        }
+    }
+
+    /// The part of another master's silence in which it has heard this one. Masters that were held up
+    /// together, as on one busy machine, must not be benched by the first to run again.
+    pub fn silence_beside_me(&self, loss: &Loss, now: Instant) -> Duration {
+        self.missed_me_at.map_or(loss.silence, |at| loss.silence.min(now - at))
     }
 
     pub fn has_disk(&self, now: Instant) -> bool {
@@ -161,8 +187,8 @@ impl Witness {
         })
     }
 
-    pub fn deserves_notice(&self) -> bool {
-        self.silence.max(self.disk_silence) >= NOTICE
+    pub fn deserves_notice(&self, timing: Timing) -> bool {
+        self.silence.max(self.disk_silence) >= timing.notice()
     }
 
     /// What one master's word is not enough for, since the fault may be in its own link.
@@ -194,7 +220,9 @@ pub struct Evidence {
     sign_of_life: (u64, Instant),
     last_served_at: Option<Instant>,
     lacked_store_at: Option<Instant>,
-    /// A live member's link to the disk has just gone bad.
+    /// When most members last had trouble with one and the same master, or with the disk.
+    server_troubled_at: Option<Instant>,
+    /// A live member's link to the disk has just gone bad, or is its only good one.
     pub wants_comparison: bool,
     /// A live member's flush has stalled.
     pub wants_flush: bool,
@@ -221,6 +249,7 @@ impl Evidence {
             sign_of_life: (view.disk_serial, now),
             last_served_at: None,
             lacked_store_at: None,
+            server_troubled_at: None,
             wants_comparison: false,
             wants_flush: false,
             compared_places: Vec::new(),
@@ -236,6 +265,7 @@ impl Evidence {
     pub fn follow(&mut self, view: &View, now: Instant) {
         for (&member, witness) in &mut self.witnesses {
             witness.is_member = false;
+            witness.toll.note_mark(view.is_lagging(member), now);
             witness.handed_back.retain(|&duty, _| view.holder_of(duty) == Some(member));
             witness.progress.retain(|it| view.holder_of(Duty::Fence(it.0)) == Some(member));
         }
@@ -283,10 +313,13 @@ impl Evidence {
     pub fn pulse(&mut self, member: Incarnation, pulse: Pulse, now: Instant) -> bool {
         let Some(witness) = self.witnesses.get_mut(&member) else { return false };
         let was_heard = witness.is_heard(now);
+        witness.toll.note_pulse();
         if pulse.lost_masters.iter().all(|loss| loss.master != self.me) {
             let since = witness.contact.filter(|_| was_heard).map_or(now, |(since, _)| since);
             witness.contact = Some((since, now));
             witness.silence = Duration::ZERO;
+        } else {
+            witness.missed_me_at = Some(now);
         }
         if pulse.renewals != witness.pulse.renewals {
             witness.renewed_at = Some(now);
@@ -303,6 +336,71 @@ impl Evidence {
         }
         let before = std::mem::replace(&mut witness.pulse, pulse);
         witness.pulse.is_news_after(&before) || witness.is_heard(now) != was_heard
+    }
+
+    /// Returns whether it is news.
+    pub fn note_lag(&mut self, member: Incarnation, lag: Lag, now: Instant) -> bool {
+        self.witnesses.entry(member).or_default().toll.note_lag(lag, now);
+        lag.pause >= LONG_PAUSE
+    }
+
+    pub fn note_caller(&mut self, awaited: &[Incarnation], now: Instant) {
+        for member in awaited {
+            self.witnesses.entry(*member).and_modify(|it| it.toll.note_caller(now));
+        }
+    }
+
+    /// Asks only about the members that may be slow, which are seldom any.
+    pub fn note_wanted_locks(
+        &mut self,
+        view: &View,
+        wanted_from: impl Fn(Incarnation) -> Vec<LockId>,
+        now: Instant,
+    ) {
+        for (&id, witness) in self.witnesses.iter_mut().filter(|(id, _)| view.is_live(**id)) {
+            let may_be_slow =
+                view.is_lagging(id) || witness.condition(self.me, view, now) != Condition::Prompt;
+            witness.toll.note_wanted(if may_be_slow { wanted_from(id) } else { Vec::new() }, now);
+        }
+    }
+
+    fn charge_tolls(&mut self, view: &View, passed: Duration, now: Instant) {
+        let live = || self.witnesses.iter().filter(|(id, _)| view.is_live(**id)).map(|(_, it)| it);
+        let is_slow = |it: &&Witness| {
+            it.toll.has_faltered(now)
+                || it.condition(self.me, view, now) != Condition::Prompt
+                || it.had_lately(Trouble::Disk, now)
+                || it.had_lately(Trouble::MostMasters, now)
+        };
+        // One of them is the suspect, and at most a third of the others may be like it.
+        let (slow, members) = (live().filter(is_slow).count(), live().count());
+        let is_shared = slow.saturating_sub(1) * 3 > members.saturating_sub(1);
+
+        let well_served =
+            || live().map(|it| &it.pulse).filter(|it| !it.has_trouble_with_most(view));
+        let most =
+            |doubts: &dyn Fn(&&Pulse) -> bool| well_served().filter(doubts).count() * 2 > members;
+        let is_poor = |pulse: &Pulse, master| {
+            pulse.grade_of(master) != Grade::Good
+                && pulse.lost_masters.iter().all(|loss| loss.master != master)
+        };
+        if most(&|it| it.disk_link != Grade::Good)
+            || view.masters.keys().any(|&master| most(&|it| is_poor(it, master)))
+        {
+            self.server_troubled_at = Some(now);
+        }
+
+        for (_, witness) in self.witnesses.iter_mut().filter(|(id, _)| view.is_live(**id)) {
+            witness.toll.tick(passed, witness.condition(self.me, view, now), now);
+            if is_shared {
+                witness.toll.forgive();
+            }
+        }
+    }
+
+    /// If so, a member whose links are bad may only be sharing that server's machine or switch.
+    pub fn is_a_server_in_trouble(&self, now: Instant) -> bool {
+        self.server_troubled_at.is_some_and(|at| now - at < CONVALESCENCE)
     }
 
     pub fn saw(&mut self, member: Incarnation, sighting: Sighting) {
@@ -350,8 +448,7 @@ impl Evidence {
         if let Some(witness) = self.witnesses.get_mut(&member)
             && witness.is_heard(now)
             && !(witness.pulse.anchoring && matches!(cause, Cause::NoReport(_)))
-            && (matches!(cause, Cause::ConflictingReport(_))
-                || witness.contact.is_some_and(|(since, _)| now - since >= STEADY))
+            && (matches!(cause, Cause::ConflictingReport(_)) || witness.is_steady(now))
         {
             witness.blamed = Some((cause, now));
         }
@@ -457,12 +554,25 @@ impl Evidence {
                 }
             }
         }
+        self.charge_tolls(view, passed, now);
         let live = || self.witnesses.iter().filter(|(id, _)| view.is_live(**id)).map(|(_, it)| it);
         let heard = live().filter(|witness| witness.is_heard(now)).count();
         let silent = live().filter(|witness| !witness.is_heard(now) && !witness.refused).count();
+        // On an overloaded machine or network the others falter too. If most do not, the silent have failed.
+        let steady = live().filter(|witness| witness.is_steady(now)).count();
+        let is_crowd = silent >= 2 && silent * 3 > heard && steady * 2 <= heard + silent;
         let with_disk = self.heard(now).filter(|(_, witness)| witness.has_disk(now)).count();
-        self.wants_comparison =
-            live().any(|it| it.disk_link_bad_since.is_some_and(|since| now - since < COMPARISON));
+        // One that is far from every master and near the disk may be on the store's machine. Idle members
+        // would take seconds to notice that their links to that are as bad.
+        let is_beside_the_disk = |it: &Witness| {
+            it.toll.is_far(now)
+                && it.pulse.has_trouble_with_most(view)
+                && it.pulse.disk_link == Grade::Good
+        };
+        self.wants_comparison = live().any(|it| {
+            it.disk_link_bad_since.is_some_and(|since| now - since < COMPARISON)
+                || is_beside_the_disk(it)
+        });
         self.wants_flush = live().any(|it| it.is_heard(now) && it.pulse.has_stalled_flush);
         self.compared_places =
             live().filter_map(|it| it.silent_place(now)).take(MOST_COMPARED_PLACES).collect();
@@ -479,8 +589,7 @@ impl Evidence {
         let weight = |anyone_well: bool, crowd: bool, patient| {
             anyone_well.then_some(if crowd { patient } else { passed })
         };
-        let silence =
-            weight(self.heard(now).next().is_some(), silent >= 2 && silent * 3 > heard, patient);
+        let silence = weight(self.heard(now).next().is_some(), is_crowd, patient);
         let with_bad_links = live().filter(|it| it.disk_link_bad_since.is_some()).count();
         let disk_silence = weight(
             with_disk > 0,

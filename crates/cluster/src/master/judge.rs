@@ -4,7 +4,6 @@
 //! bench a master, but it takes most masters to condemn a member that they cannot hear.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use glockworks_lock::{Incarnation, MasterId};
@@ -14,7 +13,7 @@ use glockworks_runtime::Instant;
 use super::evidence::{Evidence, Trouble, Witness};
 use crate::gauge::Grade;
 use crate::protocol::{Loss, Progress, Wish};
-use crate::timing::FORGET_MASTER;
+use crate::timing::{ATTEMPT, FORGET_MASTER};
 use crate::view::{Change, Draft};
 use crate::{Cause, Duty, View};
 
@@ -76,6 +75,7 @@ impl Judge {
         hearing.obey_orders();
         hearing.consider_serving();
         hearing.judge_members();
+        hearing.judge_laggards();
         hearing.admit();
         hearing.judge_power(view);
         hearing.assign_recoveries();
@@ -173,14 +173,20 @@ impl Hearing<'_> {
     fn judge_masters(&mut self, view: &View) {
         let voters = self.evidence.voters(view, self.now);
         let (serving, timing) = (view.serving().count(), self.evidence.timing);
+        // Shards that move wait for every dead or silent member. Haste would then gain nothing, and a
+        // false alarm would cost more than a rebuild.
+        let all_are_heard =
+            self.live().filter(|it| it.1.is_heard(self.now)).count() == view.members.len();
+        let silence =
+            if all_are_heard { timing.master_silence } else { timing.master_silence.max(ATTEMPT) };
         for (&master, entry) in view.masters.iter().filter(|&(&master, _)| master != self.me) {
             let losses: Vec<(&Witness, &Loss)> = (voters.iter().copied())
                 .filter(|voter| voter.is_heard(self.now))
                 .flat_map(|voter| voter.pulse.lost_masters.iter().map(move |loss| (voter, loss)))
                 .filter(|(_, loss)| loss.master == master)
                 .collect();
-            let most_say = |claim: &dyn Fn(&Loss) -> bool| {
-                losses.iter().filter(|(_, loss)| claim(loss)).count() * 2 > voters.len()
+            let most_say = |claim: &dyn Fn(&Witness, &Loss) -> bool| {
+                losses.iter().filter(|(voter, loss)| claim(voter, loss)).count() * 2 > voters.len()
             };
             // A member that has lost most masters is the one at fault, and they will say so.
             let bad_link = losses.iter().any(|(voter, loss)| {
@@ -207,12 +213,14 @@ impl Hearing<'_> {
                     it.is_heard(self.now) && it.pulse.masters_to_relieve.contains(&master)
                 });
             if !entry.serving {
-                if most_say(&|loss| loss.silence >= FORGET_MASTER) {
+                if most_say(&|_, loss| loss.silence >= FORGET_MASTER) {
                     self.draft.push(Change::RemoveMaster(master));
                 }
             } else if bad_link
                 || wants_relief
-                || most_say(&|loss| loss.refused || loss.silence >= timing.master_silence)
+                || most_say(&|voter, loss| {
+                    loss.refused || voter.silence_beside_me(loss, self.now) >= silence
+                })
             {
                 self.draft.push(Change::Bench(master));
             }
@@ -326,7 +334,11 @@ impl Hearing<'_> {
             };
             let accused = entry.accusers.contains(&by);
             let others = entry.accusers.len() - usize::from(accused);
-            let slow_if = |is_bad: bool| is_bad.then_some(Cause::SlowLink);
+            // A bad link would hold others up sooner or later, so it is not left to run up a toll, unless
+            // it may be a server's. Fencing would then cure nothing, and might cut that server's power.
+            let is_its_own =
+                self.view().level < LEVEL_OF_0_7 || !self.evidence.is_a_server_in_trouble(self.now);
+            let slow_if = |is_bad: bool| (is_bad && is_its_own).then_some(Cause::SlowLink);
             let conviction = (witness.conviction(self.evidence.timing, self.now))
                 .or_else(|| slow_if(self.has_a_bad_disk_link(member, witness)))
                 .or_else(|| self.is_cut_off_alone(member, witness).then_some(Cause::LostDisk))
@@ -344,6 +356,34 @@ impl Hearing<'_> {
                 (None, _) => continue,
             };
             self.draft.push(change);
+        }
+    }
+
+    /// Whether at most a third of the others have been at all slow, or are silent.
+    fn lags_alone(&self, member: Incarnation) -> bool {
+        let others = || self.live().filter(|&(id, _)| id != member).map(|(_, it)| it);
+        let slow = others().filter(|it| it.toll.has_faltered(self.now) || !it.is_heard(self.now));
+        others().next().is_some() && slow.count() * 3 <= others().count()
+    }
+
+    /// A member that lags first loses its hosting. It is fenced only if others still wait for it.
+    fn judge_laggards(&mut self) {
+        if self.view().level < LEVEL_OF_0_7 || !self.view().is_serving(self.me) {
+            return;
+        }
+        for (member, witness) in self.evidence.all() {
+            let is_marked = self.view().is_lagging(member);
+            if !self.view().is_live(member) {
+                continue;
+            } else if witness.toll.lags(self.now) && self.lags_alone(member) {
+                if !is_marked {
+                    self.draft.push(Change::Lagging(member, true));
+                } else if witness.toll.total() >= self.evidence.timing.node_silence {
+                    self.draft.push(Change::MarkDead { member, cause: Cause::HeldOthersUp });
+                }
+            } else if is_marked && witness.toll.has_recovered(self.now) {
+                self.draft.push(Change::Lagging(member, false));
+            }
         }
     }
 
@@ -416,7 +456,8 @@ impl Hearing<'_> {
 
 /// Each member that may soon be marked dead, with the survivor who would then fence it.
 pub fn suspects(view: &View, evidence: &Evidence, now: Instant) -> Vec<(Incarnation, Incarnation)> {
-    let suspects = evidence.all().filter(|&(id, it)| it.deserves_notice() && view.is_live(id));
+    let suspects =
+        evidence.all().filter(|&(id, it)| it.deserves_notice(evidence.timing) && view.is_live(id));
     choose_fencers(suspects.map(|(id, _)| id).collect(), view, evidence, now)
 }
 
@@ -430,8 +471,8 @@ fn choose_fencers(
     victims.into_iter().zip(choose_survivors(duties, view, evidence, now)).collect()
 }
 
-/// For each duty, the least burdened member among the fit ones that have failed at it least. Masters
-/// with the same evidence choose alike, before a death and after it.
+/// For each duty, one of the fit members that have failed at it least: the next after the victim, by their
+/// numbers. So whoever posted a notice also gets the fencing, in whatever order others die.
 fn choose_survivors(
     duties: Vec<Duty>,
     view: &View,
@@ -446,22 +487,19 @@ fn choose_survivors(
         view.members.get(&id).is_some_and(trusted) && witness.has_disk(now)
     };
     // One whose links are in trouble would be slow about it, and may be the next to go.
-    let handicap = |Witness { pulse, .. }: &Witness| {
-        let is_troubled = pulse.disk_link != Grade::Good || pulse.has_trouble_with_most(view);
-        usize::from(is_troubled) * view.members.len()
+    let is_troubled = |Witness { pulse, .. }: &Witness| {
+        pulse.disk_link != Grade::Good || pulse.has_trouble_with_most(view)
     };
     let fit = evidence.heard(now).filter(|&(id, it)| fit(id, it));
-    let mut load: BTreeMap<Incarnation, usize> = fit.map(|(id, it)| (id, handicap(it))).collect();
-    for recoverer in view.dead().filter_map(|(victim, _)| view.holder_of(Duty::Fence(victim))) {
-        load.entry(recoverer).and_modify(|count| *count += 1);
-    }
+    let fit = Vec::from_iter(fit.map(|(id, it)| (id, is_troubled(it))));
     let choose = |duty| {
         // The view has yet to count the failure of one that is handing it back.
         let holder = view.holder_of(duty);
-        let rank = |id, load| (holder == Some(id), view.failures_at(duty, id), load);
-        let (&survivor, count) = load.iter_mut().min_by_key(|(id, count)| rank(**id, **count))?;
-        *count += 1;
-        Some(survivor)
+        let victim = if let Duty::Fence(victim) = duty { victim.0 } else { 0 };
+        let rank = |&&(id, is_troubled): &&(Incarnation, bool)| {
+            (holder == Some(id), view.failures_at(duty, id), is_troubled, id.0.wrapping_sub(victim))
+        };
+        fit.iter().min_by_key(rank).map(|it| it.0)
     };
     duties.into_iter().map_while(choose).collect()
 }

@@ -8,7 +8,8 @@ use glockworks_net::LEVEL_OF_0_7;
 use super::calls::Calling;
 use super::life::Life;
 use super::{Anchor, Duties, Health, Locking};
-use crate::protocol::{Pulse, ToMaster, Wish};
+use crate::protocol::{Lag, Pulse, ToMaster, Wish};
+use crate::timing::{ATTEMPT, JUDGEMENT, NEAR, SHORT_PAUSE};
 use crate::{TraceEvent, View};
 
 /// The lowest part that can end the incarnation.
@@ -77,6 +78,10 @@ impl Standing {
         {
             self.life.masters.broadcast(&ToMaster::Watchdog(time));
         }
+        let lag = self.life.masters.note_pulse();
+        if view.level >= LEVEL_OF_0_7 {
+            self.report_slowness(lag);
+        }
         self.life.masters.broadcast(&ToMaster::Pulse(Pulse {
             epoch: view.epoch,
             wish,
@@ -98,13 +103,24 @@ impl Standing {
         }
     }
 
+    /// Its own, and that of its peers. While all is well there is nothing to send.
+    fn report_slowness(&self, lag: Lag) {
+        if lag.pause >= SHORT_PAUSE || lag.distance >= NEAR {
+            self.life.masters.broadcast(&ToMaster::Lag(lag));
+        }
+        let awaited = self.calling.calls.awaited_for(JUDGEMENT + lag.pause);
+        if !awaited.is_empty() {
+            self.life.masters.broadcast(&ToMaster::KeptWaitingBy(awaited));
+        }
+    }
+
     /// One that joined without reaching most masters would only be fenced, over and over.
     fn is_ready_to_join(&self, view: &View) -> bool {
         if view.members.contains_key(&self.life.incarnation) {
             return false;
         }
         let (reached, serving) = (self.life.masters.in_touch(view).len(), view.serving().count());
-        let waited = self.life.masters.age() >= self.life.timing.master_silence;
+        let waited = self.life.masters.age() >= self.life.timing.master_silence.max(ATTEMPT);
         // After a crash of everything the first master takes every shard, and may have lost its notes.
         let is_cold_start = view.live().next().is_none() && view.dead().next().is_some();
         let has_all = reached == serving && !(is_cold_start && self.life.masters.lacks_an_echo());

@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use glockworks_cluster::{Incarnation, Mode};
+use glockworks_format::quotas::TABLE_NAME;
 use glockworks_format::{FileType, NAME_BYTES_MAX, extended_attributes, inline};
 use glockworks_runtime::timeout;
 
 use super::{Calls, GUESS_PATIENCE};
 use crate::access::{Credentials, Rights};
+use crate::coherence::acquaintances::Class;
 use crate::coherence::{ALL_PAGES, Held, InodeState};
 use crate::hot::{Work, answer};
 use crate::interface::{
@@ -33,7 +35,7 @@ pub(crate) enum Audience {
     /// The file has become shorter.
     Watchers(Vec<Incarnation>),
     /// The inode has new owners or permissions.
-    Everybody,
+    Acquaintances(Class),
 }
 
 /// A change stands even if its call then runs out of time, so its audience is told when this is dropped.
@@ -46,7 +48,7 @@ pub(crate) struct Untold {
 impl Untold {
     pub(super) fn new(calls: &Rc<Calls>, inode: InodeId, audience: Audience) -> Self {
         // The call will not return for a while, and this node's kernel must not go on by the old rights.
-        if matches!(audience, Audience::Everybody) {
+        if matches!(audience, Audience::Acquaintances(_)) {
             calls.locks.upper.refresh_attributes(inode);
         }
         Self { calls: Rc::clone(calls), inode, audience }
@@ -95,8 +97,12 @@ impl Calls {
     }
 
     pub(crate) fn outline_of_file(&self, file: InodeId) -> Option<Attributes> {
-        let seen = self.locks.inodes.get(file)?.deferred()?.last_seen.of_plain_file();
-        seen.filter(|_| !self.node.member.lease_left().is_zero())
+        let deferred = self.locks.inodes.get(file)?.deferred()?;
+        let seen = Attributes {
+            size: deferred.last_seen.expected_size(),
+            ..deferred.last_seen.of_plain_file()?
+        };
+        Some(seen).filter(|_| !self.node.member.lease_left().is_zero())
     }
 
     /// What [`Self::attributes`] would answer, if that needs no wait.
@@ -169,7 +175,7 @@ impl Calls {
             self.locks.upper.bytes_will_change(inode, size..u64::MAX);
         }
         let changed = self.hosts.transact_resizing(&held.state, |change| {
-            let old_size = change.inode(inode)?.size.get();
+            let old_size = change.inode(inode)?.bytes();
             apply(change, inode, &changes)?;
             Ok((old_size, attributes_of(&change.inode(inode)?)))
         });
@@ -181,7 +187,7 @@ impl Calls {
         let is_news =
             !resizes && !held.state.only_here.get() && before.must_announce(&(&attributes).into());
         let audience = if is_news {
-            Audience::Everybody
+            Audience::Acquaintances(Class::of(before.mode))
         } else if resizes && attributes.size < old_size && !watchers.is_empty() {
             Audience::Watchers(watchers)
         } else {
@@ -197,7 +203,7 @@ impl Calls {
         match audience {
             Audience::Nobody => Ok(()),
             Audience::Watchers(watchers) => self.sizes.announce_shrink(inode, watchers).await,
-            Audience::Everybody => self.peers.announce_protection(inode).await,
+            Audience::Acquaintances(class) => self.peers.announce_protection(inode, *class).await,
         }
     }
 
@@ -252,7 +258,7 @@ impl Calls {
             let held = self.locks.lock(inode, Mode::Shared).await?;
             let (work, found) = (Work::ExtendedAttributeNames { position }, names.len());
             let (more, following) = answer!(Names, self.hosts.perform(&held, work).await?);
-            names.extend(more);
+            names.extend(more.into_iter().filter(|name| name != TABLE_NAME));
             // Ordinary users are not shown trusted names, so those must not crowd out the rest.
             let shown = names[found..].iter().filter(|name| !name.starts_with(b"trusted."));
             listed_bytes += shown.map(|name| name.len() + 1).sum::<usize>();
@@ -278,6 +284,7 @@ impl Calls {
         let held = self.locks.lock_exactly(inode, Mode::Exclusive).await?;
         self.check(caller, &held, |it, file| it.may_use_extended(file, name, Rights::WRITE))
             .await?;
+        self.require_mutable(&held).await?;
         self.node
             .transact(|change| {
                 change.inode(inode)?;
@@ -291,6 +298,7 @@ impl Calls {
                     }
                     (true, _, None) => _ = extended_attributes::remove(change, tree, name)?,
                     (_, _, Some(value)) => {
+                        change.answer_to_quotas(inode);
                         extended_attributes::set(change, tree, name, value)?
                             .or(Err(Error::NoSpace))?;
                     }

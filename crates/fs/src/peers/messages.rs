@@ -6,12 +6,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use glockworks_cluster::records::Target;
 use glockworks_cluster::{CallError, Incarnation, Tenure};
+use glockworks_format::counts::Account;
+use glockworks_format::quotas::Table;
 use glockworks_lock::claims::{Claimant, NameKey, SplitId};
 use glockworks_runtime::sleep;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Peers;
+use super::allowances::{Draw, Recount};
 use super::watchers::Word;
 use crate::interface::{InodeId, MovedDirectory};
 use crate::volume::file::SIZE_MAX;
@@ -21,7 +24,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message<W> {
     Call(Call<W>),
-    /// For every node. Its answer is empty.
+    /// For each node that knows the inode. Its answer is empty.
     ProtectionChanged(InodeId),
     /// For a watcher, which answers with a [`Word`].
     Grown(Growth),
@@ -63,12 +66,20 @@ pub(crate) enum Message<W> {
     Recall(Recall),
     /// For the home of these bytes in the [shared cache](super::shared_cache).
     ReadChunk(InodeId, Range<u64>),
-    /// For a foster, from `hot::adoption`. The answer is the host, if it knows one. From level 16.
-    Adopt(InodeId),
     /// For a deputy, with the names that it must refuse. Each of these two is answered by whether it is
     /// granted. From level 16.
     Deputise(SplitId, Vec<NameKey>),
     Reserve(SplitId, NameKey),
+    /// As `Count`, for the elder, which answers for every node. From level 16.
+    CountAll(Vec<InodeId>),
+    /// The answer is the receiver's own table, if that is newer. These four are from level 16.
+    Quotas(Table),
+    /// For the treasurer of [allowances](super::allowances).
+    Draw(Draw),
+    /// For every node. The answer is its slot's counts.
+    Recount(Recount),
+    /// For the walker of this tree, before the inode gets a new name in it. Its answer is empty.
+    Unwalked(Account, InodeId),
 }
 
 impl<W: Serialize> Message<W> {

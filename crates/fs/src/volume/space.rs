@@ -12,6 +12,7 @@ use std::rc::Rc;
 use glockworks_format::{BlockKind, Blocks, BlocksMut, Geometry, GroupHeader, Place, Run};
 
 use super::backing::Backing;
+use super::charges::Limits;
 use super::claimed::Rolls;
 use super::reaping::Reaping;
 use super::shortage::{Search, Shortage};
@@ -72,6 +73,7 @@ pub(crate) struct Space {
     pub(crate) running_low: Cell<bool>,
     pub(crate) ran_low: Signal,
     pub(crate) backing: Backing,
+    pub(crate) limits: Limits,
     pub(crate) reaper: Reaping,
     pub(crate) rolls: Rolls,
     /// Once this commit is durable, so is every claimant, and every name that is not claimed.
@@ -96,6 +98,7 @@ impl Space {
             running_low: Cell::new(true),
             ran_low: Signal::default(),
             backing: Backing::default(),
+            limits: Limits::default(),
             reaper: Reaping::default(),
             rolls: Rolls::default(),
             last_footing: Cell::default(),

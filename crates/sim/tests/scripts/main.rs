@@ -2,6 +2,7 @@
 //!
 //! After each, everything is deleted, the space must come back, and fsck must find nothing.
 
+mod audiences;
 mod bad_links;
 mod births;
 mod bridges;
@@ -14,13 +15,15 @@ mod deputies;
 mod directory_locks;
 mod economy;
 mod followers;
-mod fosters;
 mod full;
 mod full_store;
 mod going_back;
 mod growing;
 mod guesses;
 mod hostile_peers;
+mod immutable;
+mod laggards;
+mod large_farms;
 mod late_replies;
 mod late_writes;
 mod libraries;
@@ -33,7 +36,9 @@ mod moves;
 mod opens;
 mod outages;
 mod overlaps;
+mod proposals;
 mod punches;
+mod quotas;
 mod races;
 mod reaping;
 mod refusals;
