@@ -44,7 +44,7 @@ That was found by reading, and has no test. Such records now stay until 50 s aft
 
 ## The tests
 
-[`storage-reboot-kills-jobs`](../tests/bugs/stuck/storage-reboot-kills-jobs.py) kills the store for 40 s, and a third node meanwhile. One hard mount is bridged and the other is not.
+[`storage-reboot-kills-jobs`](../tests/bugs/stuck/storage-reboot-kills-jobs.py) kills the store for 40 s, and a third node meanwhile. One hard mount is bridged and the other is not. It also passed once with an outage of 600 s, and fails on soft mounts.
 In the simulator, `hard-mounts` stalls the disk or its flushes for up to ten minutes under up to 38 programs, and sometimes kills a master too.
 
 The main job ran on 4 hard mounts with 120 processes, through 45 s without the store, once bridged and once not. Neither run had an error or a wrong answer, and the longest tasks took 55 and 57 s.
