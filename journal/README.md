@@ -78,6 +78,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Snapshots](snapshots.md): who holds still for a snapshot, how one is mounted, and what a restore must forget
 - [Thirty million files](thirty-million-files.md)
 - [Upgrading an earlier release's volume](upgrading-volumes.md)
+- [Waiting for the disk](waiting-for-the-disk.md): how a hard mount keeps its jobs through a reboot of the storage
 
 **The file system**
 - [A lock for each page](a-lock-for-each-page.md)
