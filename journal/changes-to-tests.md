@@ -1525,6 +1525,22 @@ This is a model's reading, up to 57dd9180. It had written none of these. It ran 
 |---|---|
 | `a_revoked_machine_is_shut_out_for_good…` waits until `status` names the machine only as absent. It waited until it was not named | Out of date, and it failed every time. The new form also fails if `status` itself does. It was not read independently |
 
+## With hard mounts
+
+| Change | Why |
+|---|---|
+| `settings_that_do_not_fit_together_are_refused_by_name` refuses a `disk_outage` of 901, where it was 601 | [The limit is now 900](waiting-for-the-disk.md). It was not read independently |
+| `a_line_in_fstab_mounts…` also gives `hard` to one mount | It only adds |
+| P13 and P45 have an exception for a hard mount | That is what the option is for. The default is unchanged |
+
+[Hiding ends exactly](hiding-ends-exactly.md) changed no test. The model's sleeping threads now show the kernel's entry at the end of their stacks, as Linux's do.
+## With a host that tells readers first
+
+| Change | Why |
+|---|---|
+| `failed-append-reaches-sendfile-late` has a reader on each node, and each must get the true size back | Stricter. It guards a fix now, and still fails on the build before it |
+| `crashed-host-leaves-old-end` also looks at the kernel's size on the reader that was told | Its append no longer happens, so the old verdict alone would have been idle |
+| `tails::checks` records an append before it asks whether that may be early | It follows the code. The verdicts are the same |
 ## With quotas
 
 None of these was read independently.

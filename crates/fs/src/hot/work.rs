@@ -105,7 +105,8 @@ pub(crate) enum Work {
     Gather,
     /// Is answered once every append that has been answered is durable.
     Commit,
-    /// Is answered once every watcher has at least this size, or the file's if that is less.
+    /// Is answered once every watcher has at least this size, or the file's if that is less. From
+    /// level 16 it is then `Declined`.
     AwaitWatchers(u64),
     Claim(Box<Claim>),
     /// Is answered once the directory has committed these intents.
@@ -237,6 +238,9 @@ pub(crate) enum Answer {
     Referred(Referral),
     /// With the layout's sums while it travels, and how many of the first pages have blocks.
     Prepared((Layout, Vec<Sum>, u64)),
+    /// Replaces `Met` and `EarlyMet` from level 16, and [tells](super::proposals) a size. It has the
+    /// extras only while it travels.
+    Joined(Option<Extras>, Attributes, Interest, u64),
 }
 
 /// The attributes that an earlier release does not expect.
@@ -274,6 +278,9 @@ impl Answer {
             Self::EarlyMet(it, tail) if let Some(extras) = Extras::of(&it) => {
                 Self::BornEarlyMet(extras, it, tail)
             }
+            Self::Joined(_, it, interest, size) => {
+                Self::Joined(Extras::of(&it), it, interest, size)
+            }
             other => other,
         }
     }
@@ -297,6 +304,9 @@ impl Answer {
             Self::BornDescription(extras, it) => Self::Description(with(extras, it)),
             Self::BornMet(extras, it, interest) => Self::Met((with(extras, it), interest)),
             Self::BornEarlyMet(extras, it, tail) => Self::EarlyMet(with(extras, it), tail),
+            Self::Joined(Some(extras), it, interest, size) => {
+                Self::Joined(None, with(extras, it), interest, size)
+            }
             other => other,
         }
     }
