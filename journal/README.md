@@ -210,6 +210,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Waiting only for a page's own writes](waiting-only-for-a-pages-own-writes.md): a tile's tail on a slow disk
 - [What a tile and the textures cost](what-a-tile-costs.md): every event of a tile and of a task's texture reads, and six changes that gained little
 - [What an append costs](what-an-append-costs.md): the calls, notices and commits of the main job's two appends, and why a node cannot batch its appends
+- [What is left to gain in reading](what-is-left-in-reading.md): why there is still no lock for a run of inodes, no thinner open and no smaller read-ahead; a walk's listings; two cures for a cold start that gained nothing
 - [What limits a busy host](what-limits-a-busy-host.md): `append` and `hotdir` at full size
 - [What retaining pages costs, and why it stays](what-retaining-pages-costs.md)
 - [What the cures cost](what-the-cures-cost.md)
