@@ -41,7 +41,8 @@ pub fn fit_in_background(mount: OwnMount) {
     };
     drop(blocking::start(move || {
         let _diverted = alarm::divert_requests();
-        if let Err(error) = mount.with_root(fit) {
+        // Not through the mount point, which is in use by now, and would be too busy to unmount.
+        if let Err(error) = mount.mounted_again().and_then(|root| fit(&root)) {
             tracing::warn!(%error, "a remount that bypasses the helper will not be refused");
         }
     }));
