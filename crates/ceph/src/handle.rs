@@ -1,6 +1,7 @@
-//! The [`Disk`] on an image. Transfers go straight to librbd, and whatever blocks gets a thread.
+//! The [`Disk`] on an image. Transfers go straight to its objects or to librbd, and whatever blocks gets a thread.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -11,13 +12,14 @@ use bytes::Bytes;
 use futures::future::{join, ready};
 use futures::{FutureExt, TryFutureExt};
 use glockworks_disk::order::Order;
-use glockworks_disk::{Disk, DiskError, DiskFuture, Headroom, Key, check_range};
+use glockworks_disk::{Disk, DiskError, DiskFuture, Headroom, Key, OnRot, Stamped, check_range};
 use glockworks_runtime::sleep;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
 use crate::image::{Access, Image, OBJECT_BITS, Transfer};
 use crate::keys::Keys;
+use crate::objects::{Batch, Objects, object_at};
 use crate::readers::Reader;
 use crate::space::{Answer, Sample, Space};
 use crate::{CephSettings, aside, failure, fitness, refuse_any};
@@ -39,7 +41,7 @@ struct Link {
     has_snapshots: AtomicBool,
     /// If the image is a snapshot.
     reader: Option<Reader>,
-    image_id: String,
+    objects: Arc<Objects>,
     keys: Keys,
     key: OnceLock<Key>,
     /// As far as librbd is known to reach. It would cut a longer request short, and report success.
@@ -56,6 +58,8 @@ struct State {
     order: Order,
     bytes_moved: u64,
     space: Space,
+    /// Requests wait for those that are about to be submitted.
+    is_gathering: bool,
     /// For good: no request starts any more.
     has_ended: bool,
 }
@@ -65,7 +69,7 @@ struct Request {
     /// Until it starts.
     transfer: Option<Transfer>,
     submitted: Instant,
-    answer: oneshot::Sender<Result<Bytes, DiskError>>,
+    answer: oneshot::Sender<Result<Stamped, DiskError>>,
 }
 
 impl State {
@@ -76,6 +80,9 @@ impl State {
     }
 
     fn start(&mut self) -> Option<(u64, Range<u64>, Transfer)> {
+        if self.is_gathering {
+            return None;
+        }
         let number = self.order.start()?;
         let request = self.open.get_mut(&number).expect("it was submitted");
         Some((number, request.range.clone(), request.transfer.take().expect("it starts once")))
@@ -83,7 +90,12 @@ impl State {
 }
 
 impl Link {
-    fn submit(self: &Arc<Self>, offset: u64, length: u64, transfer: Transfer) -> DiskFuture<Bytes> {
+    fn submit(
+        self: &Arc<Self>,
+        offset: u64,
+        length: u64,
+        transfer: Transfer,
+    ) -> DiskFuture<Stamped> {
         if let Err(error) = check_range(offset, length, u64::MAX, SECTOR_BYTES) {
             return Box::pin(ready(Err(error)));
         }
@@ -105,10 +117,28 @@ impl Link {
     }
 
     fn start_what_can(self: &Arc<Self>) {
+        let mut batches = BTreeMap::<_, Vec<_>>::new();
         loop {
-            let Some((number, range, transfer)) = self.state.lock().start() else { return };
+            let Some((number, range, transfer)) = self.state.lock().start() else { break };
             let lacks_key = !matches!(transfer, Transfer::Read) && !self.keys.is_registered();
             let needs_guard = self.needs_guard(&range, &transfer);
+            if !lacks_key && self.goes_to_an_object(&range) {
+                match transfer {
+                    Transfer::Read => {
+                        let link = Arc::clone(self);
+                        let then =
+                            move |it: io::Result<_>| link.finish(number, it.map_err(failure));
+                        self.objects.read(&self.image, range, then);
+                        continue;
+                    }
+                    Transfer::Write(data) => {
+                        let batch = batches.entry((object_at(range.start), needs_guard));
+                        batch.or_default().push((number, (range.start, data)));
+                        continue;
+                    }
+                    Transfer::Zero => {}
+                }
+            }
             let image = if needs_guard { self.guarded.get() } else { Some(&self.image) };
             if let Some(image) = image.filter(|_| !lacks_key && range.end <= self.known_bytes()) {
                 self.send(image, number, range, &transfer);
@@ -124,6 +154,35 @@ impl Link {
                 }
             });
         }
+        for ((_, is_guarded), writes) in batches {
+            self.send_together(writes, is_guarded);
+        }
+    }
+
+    fn goes_to_an_object(self: &Arc<Self>, range: &Range<u64>) -> bool {
+        if self.reader.is_none() && self.objects.wants_review(&self.image) {
+            let link = Arc::clone(self);
+            thread::spawn(move || link.objects.review(&link.image));
+        }
+        self.objects.can_take(&self.image, range)
+    }
+
+    /// Takes writes to one object, with their requests' numbers.
+    fn send_together(self: &Arc<Self>, numbered: Vec<(u64, (u64, Bytes))>, is_guarded: bool) {
+        let (link, writes) = (Arc::clone(self), numbered.iter().map(|it| it.1.clone()).collect());
+        self.objects.write(&self.image, Batch { writes, is_guarded }, move |outcome| {
+            let outcome = outcome.map(|()| Stamped::default()).map_err(failure);
+            // A full pool refuses them all for the sake of one that lengthens the object.
+            if outcome == Err(DiskError::NoSpace) && numbered.len() > 1 {
+                return numbered
+                    .into_iter()
+                    .for_each(|it| link.send_together(vec![it], is_guarded));
+            }
+            let links = std::iter::repeat_n(link, numbered.len());
+            links
+                .zip(numbered)
+                .for_each(|(link, (number, _))| link.finish(number, outcome.clone()));
+        });
     }
 
     /// A full pool refuses an unguarded write only if it lengthens an object. Under a snapshot any
@@ -155,11 +214,13 @@ impl Link {
 
     fn send(self: &Arc<Self>, image: &Image, number: u64, range: Range<u64>, transfer: &Transfer) {
         let (link, length) = (Arc::clone(self), (range.end - range.start) as usize);
-        let then = move |outcome: Result<_, _>| link.finish(number, outcome.map_err(failure));
+        let then = move |it: io::Result<Bytes>| {
+            link.finish(number, it.map(Stamped::from).map_err(failure))
+        };
         image.start(range.start, length, transfer, then);
     }
 
-    fn finish(self: Arc<Self>, number: u64, outcome: Result<Bytes, DiskError>) {
+    fn finish(self: Arc<Self>, number: u64, outcome: Result<Stamped, DiskError>) {
         let mut state = self.state.lock();
         let Request { range, answer, .. } = state.open.remove(&number).expect("it has started");
         state.order.finish(number);
@@ -209,17 +270,19 @@ impl Link {
         self.images().try_fold(u64::MAX, lesser).map_err(failure)
     }
 
-    fn afresh(&self) -> std::io::Result<Image> {
+    fn afresh(&self) -> io::Result<Image> {
         Image::open(&self.image.pool, &self.settings.image, Access::Read)
     }
 
     fn knows_of_every_snapshot(&self) -> Result<bool, DiskError> {
         let all = self.afresh().and_then(|it| it.undated_snapshots()).map_err(failure)?;
         self.has_snapshots.store(!all.is_empty(), Ordering::Relaxed);
-        self.images().try_fold(true, |so_far, image| {
+        let knows = self.images().try_fold(true, |so_far, image| {
             let known = image.undated_snapshots().map_err(failure)?;
             Ok(so_far && known.last().map(|it| it.id) >= all.last().map(|it| it.id))
-        })
+        });
+        self.image.note_change();
+        knows
     }
 
     /// Ceph's own commands make and delete snapshots too, with no word to us.
@@ -279,9 +342,10 @@ impl CephDisk {
         let (key, was_found_fit, state, quieter) = Default::default();
         let (guarded, opening_guarded, has_snapshots) = Default::default();
         let image_id = image.id().map_err(failure)?;
+        let is_live = reader.is_none();
         let link = Link {
             keys: Keys::new(&image.pool, &image_id),
-            image_id,
+            objects: Objects::new(image_id),
             known_bytes: size_bytes.into(),
             settings,
             image,
@@ -295,6 +359,10 @@ impl CephDisk {
             quieter,
         };
         link.look_for_snapshots()?;
+        if is_live {
+            link.image.count_changes().map_err(failure)?;
+            link.objects.review(&link.image);
+        }
         Ok(Self { link: Arc::new(link), size_bytes })
     }
 
@@ -319,6 +387,10 @@ impl Disk for CephDisk {
     }
 
     fn read(&self, offset: u64, length: usize) -> DiskFuture<Bytes> {
+        Box::pin(self.read_stamped(offset, length, OnRot::Fail).map_ok(|it| it.bytes))
+    }
+
+    fn read_stamped(&self, offset: u64, length: usize, _: OnRot) -> DiskFuture<Stamped> {
         let read = self.link.submit(offset, length as u64, Transfer::Read);
         if self.link.reader.is_none() {
             return read;
@@ -334,6 +406,13 @@ impl Disk for CephDisk {
 
     fn write_forced(&self, offset: u64, data: Bytes) -> DiskFuture<()> {
         self.write(offset, data)
+    }
+
+    fn submit_together(&self, submit: &mut dyn FnMut()) {
+        self.link.state.lock().is_gathering = true;
+        submit();
+        self.link.state.lock().is_gathering = false;
+        self.link.start_what_can();
     }
 
     /// Ceph confirms only what is durable.
@@ -354,8 +433,9 @@ impl Disk for CephDisk {
         let rest = link.submit(offset + first_bytes, length - first_bytes, Transfer::Zero);
         let first = first.or_else(async move |error| {
             let read = || link.submit(offset, first_bytes, Transfer::Read);
-            let is_done = error == DiskError::NoSpace && read().await?.iter().all(|&it| it == 0);
-            if is_done { Ok(Bytes::new()) } else { Err(error) }
+            let is_done =
+                error == DiskError::NoSpace && read().await?.bytes.iter().all(|&it| it == 0);
+            if is_done { Ok(Stamped::default()) } else { Err(error) }
         });
         Box::pin(join(first, rest).map(|(first, rest)| first.and(rest).map(drop)))
     }
@@ -432,12 +512,9 @@ impl Disk for CephDisk {
     }
 
     fn probe_place(&self, address: u64) -> DiskFuture<()> {
-        self.link.aside(move |link| {
-            let object = format!("rbd_data.{}.{:016x}", link.image_id, address >> OBJECT_BITS);
-            match link.image.pool.read(&object, 1) {
-                Err(error) if error.kind() != std::io::ErrorKind::NotFound => Err(failure(error)),
-                Ok(_) | Err(_) => Ok(()),
-            }
+        self.link.aside(move |link| match link.image.pool.read(&link.objects.name(address), 1) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(failure(error)),
+            Ok(_) | Err(_) => Ok(()),
         })
     }
 

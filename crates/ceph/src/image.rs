@@ -5,6 +5,7 @@ use std::ffi::{CString, c_int, c_void};
 use std::io;
 use std::ptr::{null, null_mut};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -14,6 +15,8 @@ use crate::library::{Functions, Handle, Text};
 use crate::pool::{Pool, checked, copy_text, text_from};
 
 const LAYERING: u64 = 1;
+/// Layering, deep flattening and the record of clones leave each byte where it would be without them.
+const PLAIN_FEATURES: u64 = LAYERING | 1 << 5 | 1 << 8;
 /// 4 MiB.
 pub const OBJECT_BITS: c_int = 22;
 /// Ceph would first ask every client to pause, and wait 20 s for one that is frozen.
@@ -23,6 +26,7 @@ const FROM_THE_POOL: c_int = 1;
 pub struct Image {
     pub pool: Arc<Pool>,
     handle: Handle,
+    changes: Arc<AtomicU64>,
 }
 
 #[derive(Clone, Copy)]
@@ -103,7 +107,36 @@ impl Image {
         };
         // SAFETY: the pool is open, and the names outlive the call.
         checked(unsafe { open(context, name.as_ptr(), &mut handle, snapshot) })?;
-        Ok(Self { pool: Arc::clone(pool), handle })
+        Ok(Self { pool: Arc::clone(pool), handle, changes: Arc::default() })
+    }
+
+    /// From now on, each snapshot, growth or other change raises [`Self::changes`] before this handle
+    /// answers Ceph's word of it.
+    pub fn count_changes(&self) -> io::Result<()> {
+        unsafe extern "C" fn count(changes: *const c_void) {
+            // SAFETY: the counter is kept until the image is closed.
+            unsafe { &*changes.cast::<AtomicU64>() }.fetch_add(1, Ordering::SeqCst);
+        }
+        let (watch, changes) = (self.pool.library.rbd_update_watch, Arc::as_ptr(&self.changes));
+        // SAFETY: closing the image ends the calls.
+        checked(unsafe { watch(self.handle, &mut 0, count, changes.cast()) }).map(drop)
+    }
+
+    pub fn changes(&self) -> u64 {
+        self.changes.load(Ordering::SeqCst)
+    }
+
+    /// For a change that librbd may know of, and have yet to count.
+    pub fn note_change(&self) {
+        self.changes.fetch_add(1, Ordering::SeqCst);
+    }
+
+    /// The size, if the image is just a row of objects of the usual length. Zero for a clone, say.
+    pub fn plain_bytes(&self) -> io::Result<u64> {
+        let is_plain = self.features()? & !PLAIN_FEATURES == 0
+            && self.number(self.pool.library.rbd_get_overlap)? == 0
+            && self.number(self.pool.library.rbd_get_stripe_unit)? == 1 << OBJECT_BITS;
+        if is_plain { self.size_bytes() } else { Ok(0) }
     }
 
     /// Unlike its name, this is never given to another image.
@@ -264,7 +297,11 @@ unsafe extern "C" fn finish<F: FnOnce(io::Result<Bytes>)>(done: Handle, in_fligh
 impl Drop for Image {
     fn drop(&mut self) {
         let (pool, handle) = (Arc::clone(&self.pool), self.handle);
-        // SAFETY: nothing else has the handle any more.
-        close_aside(move || _ = unsafe { (pool.library.rbd_close)(handle) });
+        let changes = Arc::clone(&self.changes);
+        close_aside(move || {
+            // SAFETY: nothing else has the handle any more.
+            unsafe { (pool.library.rbd_close)(handle) };
+            drop(changes);
+        });
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! From the top: `handle` orders and runs a handle's requests; `keys` and `barrier` fence; `space`
 //! tells the headroom; `readers` guards snapshots; `fitness` judges the image and the pool; and
-//! `image`, `watch` and `pool` are safe forms of the C functions in `library`.
+//! `objects`, `image`, `watch` and `pool` are safe forms of the C functions in `library`.
 
 mod barrier;
 mod closing;
@@ -11,6 +11,7 @@ mod handle;
 mod image;
 mod keys;
 mod library;
+mod objects;
 mod pool;
 mod readers;
 mod space;

@@ -65,9 +65,12 @@ functions! {
     rados_ioctx_create(Handle, Text, *mut Handle) -> c_int;
     rados_ioctx_destroy(Handle);
     rados_set_pool_full_try(Handle);
+    rados_ioctx_selfmanaged_snap_set_write_ctx(Handle, u64, *mut u64, c_int) -> c_int;
     rados_read(Handle, Text, *mut u8, usize, u64) -> c_int;
     rados_aio_create_completion2(*mut c_void, Option<Callback>, *mut Handle) -> c_int;
     rados_aio_write_full(Handle, Text, Handle, *const u8, usize) -> c_int;
+    rados_aio_write_op_operate(Handle, Handle, Handle, Text, *mut libc::time_t, c_int) -> c_int;
+    rados_aio_read_op_operate(Handle, Handle, Handle, Text, c_int) -> c_int;
     rados_aio_wait_for_complete(Handle) -> c_int;
     rados_aio_get_return_value(Handle) -> c_int;
     rados_aio_release(Handle);
@@ -80,12 +83,16 @@ functions! {
 
     rados_create_write_op() -> Handle;
     rados_write_op_create(Handle, c_int, Text);
+    rados_write_op_assert_exists(Handle);
+    rados_write_op_write(Handle, *const u8, usize, u64);
     rados_write_op_omap_cmp(Handle, Text, u8, *const u8, usize, *mut c_int);
     rados_write_op_omap_set(Handle, *const Text, *const *const u8, *const usize, usize);
     rados_write_op_omap_rm_keys(Handle, *const Text, usize);
     rados_write_op_operate(Handle, Handle, Text, *mut libc::time_t, c_int) -> c_int;
     rados_release_write_op(Handle);
     rados_create_read_op() -> Handle;
+    rados_read_op_stat(Handle, *mut u64, *mut libc::time_t, *mut c_int);
+    rados_read_op_read(Handle, u64, usize, *mut u8, *mut usize, *mut c_int);
     rados_read_op_omap_get_vals2(Handle, Text, Text, u64, *mut Handle, *mut u8, *mut c_int);
     rados_read_op_operate(Handle, Handle, Text, c_int) -> c_int;
     rados_release_read_op(Handle);
@@ -99,6 +106,9 @@ functions! {
     rbd_get_id(Handle, *mut c_char, usize) -> c_int;
     rbd_get_size(Handle, *mut u64) -> c_int;
     rbd_get_features(Handle, *mut u64) -> c_int;
+    rbd_get_overlap(Handle, *mut u64) -> c_int;
+    rbd_get_stripe_unit(Handle, *mut u64) -> c_int;
+    rbd_update_watch(Handle, *mut u64, unsafe extern "C" fn(*const c_void), *const c_void) -> c_int;
     rbd_resize2(Handle, u64, bool, Progress, *mut c_void) -> c_int;
     rbd_config_image_list(Handle, *mut OptionEntry, *mut c_int) -> c_int;
     rbd_config_image_list_cleanup(*mut OptionEntry, c_int);

@@ -18,8 +18,8 @@ pub struct Pool {
     pub library: &'static Functions,
     pub name: String,
     pub client: Handle,
-    context: Option<Handle>,
-    guarded_context: Option<Handle>,
+    /// Once the pool has been entered: an unguarded and a guarded one, and then two such for data.
+    contexts: Vec<Handle>,
 }
 
 pub fn checked(code: c_int) -> io::Result<usize> {
@@ -64,7 +64,7 @@ impl Pool {
         unsafe {
             checked((library.rados_create)(&mut client, user.as_ptr()))?;
             let name = settings.pool.clone();
-            let pool = Self { library, name, client, context: None, guarded_context: None };
+            let pool = Self { library, name, client, contexts: Vec::new() };
             checked((library.rados_conf_read_file)(client, file.as_ptr()))?;
             for &(name, value) in options {
                 let (name, value) = (CString::new(name)?, CString::new(value)?);
@@ -77,10 +77,14 @@ impl Pool {
 
     /// Apart from connecting, since the same codes mean other things here.
     pub fn enter(mut self) -> io::Result<Self> {
-        self.guarded_context = Some(self.new_context()?);
-        self.context = Some(self.new_context()?);
-        // SAFETY: the context has just been made.
-        unsafe { (self.library.rados_set_pool_full_try)(self.context()) };
+        for is_guarded in [false, true, false, true] {
+            let context = self.new_context()?;
+            self.contexts.push(context);
+            if !is_guarded {
+                // SAFETY: the context has just been made.
+                unsafe { (self.library.rados_set_pool_full_try)(context) };
+            }
+        }
         Ok(self)
     }
 
@@ -94,12 +98,17 @@ impl Pool {
     /// Its requests are tried on a full pool, or no lease could be renewed there. They pass even an
     /// OSD's last guard, so they must take only a bounded amount of room.
     pub fn context(&self) -> Handle {
-        self.context.expect("the pool has been entered")
+        self.contexts[0]
     }
 
     /// Its writes wait while the pool is full.
     pub fn guarded_context(&self) -> Handle {
-        self.guarded_context.expect("the pool has been entered")
+        self.contexts[1]
+    }
+
+    /// Like one of those two, but only for an image's objects, since it is told of the image's snapshots.
+    pub fn data_context(&self, is_guarded: bool) -> Handle {
+        self.contexts[2 + usize::from(is_guarded)]
     }
 
     /// As the blocklist names it.
@@ -267,7 +276,7 @@ impl Drop for Pool {
     fn drop(&mut self) {
         // SAFETY: every image holds its pool, so none is left.
         unsafe {
-            for context in self.context.into_iter().chain(self.guarded_context) {
+            for &context in &self.contexts {
                 (self.library.rados_ioctx_destroy)(context);
             }
             (self.library.rados_shutdown)(self.client);

@@ -12,7 +12,7 @@ use futures::future::{Shared, join_all};
 use glockworks_runtime::{Instant, now};
 use tokio::sync::oneshot;
 
-use crate::{Disk, DiskError, DiskFuture, Headroom, Key, OnRot, Steps};
+use crate::{Disk, DiskError, DiskFuture, Headroom, Key, OnRot, Stamped, Steps};
 
 pub struct HoldableDisk {
     disk: Rc<dyn Disk>,
@@ -78,6 +78,17 @@ impl HoldableDisk {
         Box::pin(async move { request.await.expect("a hold ends before its disk").await })
     }
 
+    fn after_deferred_changes<T: 'static>(
+        &self,
+        range: Range<u64>,
+        read: impl FnOnce(&dyn Disk) -> DiskFuture<T> + 'static,
+    ) -> DiskFuture<T> {
+        match self.has_deferred_change(range) {
+            true => self.defer(Vec::new(), |this| read(&*this.disk)),
+            false => read(&*self.disk),
+        }
+    }
+
     fn has_deferred_change(&self, range: Range<u64>) -> bool {
         let deferred = self.deferred.borrow();
         let mut changes = deferred.iter().flat_map(|request| &request.changes);
@@ -104,11 +115,17 @@ impl Disk for HoldableDisk {
     }
 
     fn read_despite(&self, offset: u64, length: usize, on_rot: OnRot) -> DiskFuture<Bytes> {
-        let submit = move |this: &Self| this.disk.read_despite(offset, length, on_rot);
-        match self.has_deferred_change(bytes_at(offset, length)) {
-            true => self.defer(Vec::new(), submit),
-            false => submit(self),
-        }
+        let range = bytes_at(offset, length);
+        self.after_deferred_changes(range, move |disk| disk.read_despite(offset, length, on_rot))
+    }
+
+    fn read_stamped(&self, offset: u64, length: usize, on_rot: OnRot) -> DiskFuture<Stamped> {
+        let range = bytes_at(offset, length);
+        self.after_deferred_changes(range, move |disk| disk.read_stamped(offset, length, on_rot))
+    }
+
+    fn submit_together(&self, submit: &mut dyn FnMut()) {
+        self.disk.submit_together(submit);
     }
 
     fn write(&self, offset: u64, data: Bytes) -> DiskFuture<()> {

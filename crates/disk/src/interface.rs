@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use futures::future::LocalBoxFuture;
 use glockworks_net::Reading;
 use serde::{Deserialize, Serialize};
@@ -69,6 +70,25 @@ pub enum OnRot {
     Salvage,
 }
 
+/// Two reads that bring the same stamp were of one part of the disk, which was not rolled back between them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Stamp {
+    pub part: u64,
+    pub value: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Stamped {
+    pub bytes: Bytes,
+    pub stamp: Option<Stamp>,
+}
+
+impl From<Bytes> for Stamped {
+    fn from(bytes: Bytes) -> Self {
+        Self { bytes, stamp: None }
+    }
+}
+
 /// One process's handle on the shared disk.
 ///
 /// - A request is **submitted when the method is called**. Dropping its future does not cancel it.
@@ -89,6 +109,10 @@ pub trait Disk {
     fn read_despite(&self, offset: u64, length: usize, _on_rot: OnRot) -> DiskFuture<Bytes> {
         self.read(offset, length)
     }
+    /// With a stamp, if the disk can give one in the same step.
+    fn read_stamped(&self, offset: u64, length: usize, on_rot: OnRot) -> DiskFuture<Stamped> {
+        Box::pin(self.read_despite(offset, length, on_rot).map_ok(Stamped::from))
+    }
     /// For sectors that have checksums of their own, and whose reader copes with damage.
     fn read_sealed(&self, offset: u64, length: usize) -> DiskFuture<Bytes> {
         self.read_despite(offset, length, OnRot::Mark)
@@ -105,6 +129,11 @@ pub trait Disk {
     fn flush(&self) -> DiskFuture<()>;
     /// Frees the range, which then reads as zeros. It is durable when a write would be.
     fn discard(&self, offset: u64, length: u64) -> DiskFuture<()>;
+
+    /// Calls `submit` once. The disk may join the writes that it makes, though each has its own outcome.
+    fn submit_together(&self, submit: &mut dyn FnMut()) {
+        submit();
+    }
 
     /// Whether the disk can order writes by itself, which saves a commit a round trip.
     fn writes_in_steps(&self) -> bool {

@@ -25,7 +25,9 @@ pub use client::{StoreClient, waits_for_store};
 pub use device::{DeviceClient, Fencing};
 pub use error::DiskError;
 pub use holdable::HoldableDisk;
-pub use interface::{Disk, DiskFuture, Headroom, Key, MOST_OPEN_PROBES, OnRot, check_range};
+pub use interface::{
+    Disk, DiskFuture, Headroom, Key, MOST_OPEN_PROBES, OnRot, Stamp, Stamped, check_range,
+};
 pub use memory::{MemoryDisk, MemoryMedium};
 pub use scratch::Scratch;
 pub use steps::Steps;

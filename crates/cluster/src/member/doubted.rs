@@ -1,13 +1,15 @@
 //! A device whose answers are believed only once [`Hindsight`] has found that it has not gone back.
 //!
 //! When an array fails over, the reads that were waiting are answered by the replica, before any
-//! renewal can notice it. So each read is followed by the same check as precedes a renewal.
+//! renewal can notice it. So each read is followed by the same check as precedes a renewal,
+//! unless it brings a stamp that has passed one already.
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use glockworks_disk::{Disk, DiskError, DiskFuture, Headroom, Key, OnRot};
+use glockworks_disk::{Disk, DiskError, DiskFuture, Headroom, Key, OnRot, Stamped};
+use glockworks_runtime::now;
 
 use super::Hindsight;
 use crate::Era;
@@ -28,14 +30,18 @@ impl Disk for DoubtedDisk {
 
     fn read_despite(&self, offset: u64, length: usize, on_rot: OnRot) -> DiskFuture<Bytes> {
         let (read, Self { disk, hindsight, era, slots }) =
-            (self.disk.read_despite(offset, length, on_rot), self.clone());
+            (self.disk.read_stamped(offset, length, on_rot), self.clone());
         Box::pin(async move {
-            let bytes = read.await?;
-            // The next renewal ends the member, and says why.
-            match hindsight.has_gone_back(&*disk, era, slots).await? {
-                true => Err(DiskError::Fenced),
-                false => Ok(bytes),
+            let Stamped { bytes, stamp } = read.await?;
+            if stamp.is_some_and(|it| hindsight.trusts(it, now())) {
+                return Ok(bytes);
             }
+            // The next renewal ends the member, and says why.
+            if hindsight.has_gone_back(&*disk, era, slots).await? {
+                return Err(DiskError::Fenced);
+            }
+            stamp.into_iter().for_each(|it| hindsight.note_passed(it));
+            Ok(bytes)
         })
     }
 
@@ -53,6 +59,10 @@ impl Disk for DoubtedDisk {
 
     fn write_forced(&self, offset: u64, data: Bytes) -> DiskFuture<()> {
         self.disk.write_forced(offset, data)
+    }
+
+    fn submit_together(&self, submit: &mut dyn FnMut()) {
+        self.disk.submit_together(submit);
     }
 
     fn flush(&self) -> DiskFuture<()> {

@@ -10,22 +10,34 @@
 //! that start later, and those whose renewal has just covered the evidence. The verdict lasts for
 //! the era, so it ends when an operator empties the view store to go back on purpose.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures::future::{try_join, try_join_all};
-use glockworks_disk::{Disk, DiskError};
+use glockworks_disk::{Disk, DiskError, Stamp};
 use glockworks_net::LEVEL_OF_0_7;
+use glockworks_runtime::{Instant, now};
 
 use super::Standing;
 use crate::ledger::{self, Ledger, Renewal};
 use crate::protocol::ToMaster;
 use crate::{Era, JoinError};
 
+/// Stamps go back too if the disk's servers are all started again from old copies. That takes longer.
+const STAMPS_COUNT_FOR: Duration = Duration::from_secs(1);
+/// About 2 MiB, which on Ceph are for 256 GiB.
+const MOST_STAMPS: usize = 1 << 16;
+
 /// What a process remembers of its device, through all its incarnations.
 #[derive(Default)]
 pub struct Hindsight {
     last: Cell<Option<Footprint>>,
     has_seen_it_go_back: Cell<bool>,
+    /// By part: the last stamp that was read before a check which passed.
+    stamps: RefCell<BTreeMap<u64, u64>>,
+    /// When the latest check that has passed began.
+    checked: Cell<Option<Instant>>,
 }
 
 /// What the device had confirmed by the end of one renewal.
@@ -41,6 +53,21 @@ impl Hindsight {
         self.last.set(Some(footprint));
     }
 
+    pub(super) fn note_passed(&self, stamp: Stamp) {
+        let mut stamps = self.stamps.borrow_mut();
+        if stamps.len() >= MOST_STAMPS {
+            stamps.clear();
+        }
+        stamps.insert(stamp.part, stamp.value);
+    }
+
+    /// Whether a read that has brought `stamp` just `now` needs no check of its own.
+    pub(super) fn trusts(&self, stamp: Stamp, now: Instant) -> bool {
+        !self.has_seen_it_go_back.get()
+            && self.checked.get().is_some_and(|it| now - it < STAMPS_COUNT_FOR)
+            && self.stamps.borrow().get(&stamp.part) == Some(&stamp.value)
+    }
+
     /// Once true, it stays so: this process may have read from the old copy, or written to it.
     pub(super) async fn has_gone_back(
         &self,
@@ -49,9 +76,11 @@ impl Hindsight {
         slots: u32,
     ) -> Result<bool, DiskError> {
         if !self.has_seen_it_go_back.get() {
+            let began = now();
             let (is_condemned, is_behind) =
                 try_join(ledger::is_condemned(disk, era), self.is_behind(disk, era, slots)).await?;
             self.has_seen_it_go_back.update(|had| had || is_condemned || is_behind);
+            self.checked.update(|last| last.max(Some(began)));
         }
         Ok(self.has_seen_it_go_back.get())
     }
@@ -106,5 +135,25 @@ impl Standing {
             self.give_up(&JoinError::DiskWentBack.to_string());
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_unchanged_stamp_spares_a_check_and_only_soon_after_one_has_passed() {
+        let (hindsight, stamp, now) =
+            (Hindsight::default(), Stamp { part: 7, value: 1 }, Instant::ORIGIN);
+        hindsight.checked.set(Some(now));
+        assert!(!hindsight.trusts(stamp, now));
+        hindsight.note_passed(stamp);
+        assert!(hindsight.trusts(stamp, now));
+        assert!(!hindsight.trusts(Stamp { value: 2, ..stamp }, now));
+        assert!(!hindsight.trusts(Stamp { part: 8, ..stamp }, now));
+        assert!(!hindsight.trusts(stamp, now + STAMPS_COUNT_FOR));
+        hindsight.has_seen_it_go_back.set(true);
+        assert!(!hindsight.trusts(stamp, now));
     }
 }

@@ -88,7 +88,9 @@ impl PatientDisk {
                 })
             })
         };
-        try_join_all(places.iter().map(submit)).await?;
+        let mut writes = Vec::new();
+        self.disk.submit_together(&mut || writes.extend(places.iter().map(submit)));
+        try_join_all(writes).await?;
         if is_forced { Ok(()) } else { self.persist(|| self.disk.flush()).await }
     }
 

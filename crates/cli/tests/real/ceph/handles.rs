@@ -1,7 +1,11 @@
 //! What a handle on an image promises.
 
+use std::time::Duration;
+
+use futures::future::try_join_all;
 use glockworks_ceph::Snapshot;
-use glockworks_disk::{DiskError, Key};
+use glockworks_disk::{DiskError, Key, OnRot};
+use glockworks_runtime::sleep;
 
 use super::promises::{self, MIB, Site, filled, run};
 use super::{as_admin, ceph_alone, new_image};
@@ -77,5 +81,64 @@ fn a_snapshot_stays_as_it_was_while_the_image_changes_and_grows() {
             image.open_snapshot("monday").await.err(),
         ];
         assert!(refusals.iter().all(|it| it.as_ref().unwrap().to_string().contains("no snapshot")));
+    });
+}
+
+#[test]
+// needs: kind=busy cores=2 seconds=30
+fn a_stamp_outlasts_writes_and_no_write_hides_a_rollback() {
+    let farm = ceph_alone();
+    run(async {
+        let image = new_image(&farm).await;
+        let disk = image.join(0, 1).await;
+        let read = async |at| disk.read_stamped(at, 512, OnRot::Fail).await.unwrap();
+        // After a change of the image, requests go through librbd for a moment.
+        let settle = async || {
+            while read(0).await.stamp.is_none() {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let (kept, deleted) = (4 * MIB, 8 * MIB);
+        disk.write(0, filled(1, 512)).await.unwrap();
+        disk.write(kept, filled(1, 512)).await.unwrap();
+        let first = read(kept).await.stamp;
+        // The handle hears of this only from Ceph.
+        let name = "glockworks/$(rbd ls glockworks | grep test)@old";
+        as_admin(&farm, &format!("rbd snap create {name}")).succeeds();
+        settle().await;
+        disk.write(kept, filled(2, 512)).await.unwrap();
+        disk.write(deleted, filled(2, 512)).await.unwrap();
+        let before = [read(kept).await.stamp, read(deleted).await.stamp];
+        assert!(before[0] == first && before.iter().all(Option::is_some), "{first:?} {before:?}");
+
+        as_admin(&farm, &format!("rbd snap rollback {name}")).succeeds();
+        settle().await;
+        for ((at, old), stamp) in [(kept, 1), (deleted, 0)].into_iter().zip(before) {
+            disk.write(at + 512, filled(3, 512)).await.unwrap();
+            let found = read(at).await;
+            assert_eq!(found.bytes, filled(old, 512));
+            assert_ne!(found.stamp, stamp);
+        }
+    });
+}
+
+#[test]
+// needs: kind=busy cores=2 seconds=30
+fn writes_that_are_submitted_together_cost_one_operation_for_each_object() {
+    let farm = ceph_alone();
+    let count = "for osd in ceph/*osd.*.asok; do ceph daemon $osd perf dump osd op_w; done | \
+                 awk '/op_w/ { sum += $2 } END { print sum }'";
+    let count = || as_admin(&farm, count).succeeds().trim().parse::<u64>().unwrap();
+    run(async {
+        let disk = new_image(&farm).await.join(0, 1).await;
+        let places = || (0..64).map(|number| (u64::from(number) * MIB / 8, filled(number, 512)));
+        let (before, mut writes) = (count(), Vec::new());
+        disk.submit_together(&mut || writes.extend(places().map(|(at, it)| disk.write(at, it))));
+        try_join_all(writes).await.unwrap();
+        // Each of the two objects is first found to be missing.
+        assert!((2..=4).contains(&(count() - before)));
+        for (at, bytes) in places() {
+            assert_eq!(disk.read(at, 512).await, Ok(bytes));
+        }
     });
 }

@@ -1,0 +1,218 @@
+//! Reads and writes that go straight to an image's objects. librbd can neither send several writes
+//! as one operation, nor say whether an object has been rolled back. Only [`Objects::review`] blocks.
+//!
+//! An object's [`Stamp`] is its time of modification. Ceph sets that at a rollback, as at any write by
+//! librbd, but keeps it through a write that is dated zero. Ours are, so they cannot cover a rollback up.
+//! See journal/ceph-by-the-object.md.
+#![allow(unsafe_code)]
+
+use std::ffi::{CString, c_int, c_void};
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::ptr::null_mut;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use glockworks_disk::{Stamp, Stamped};
+use libc::time_t;
+use parking_lot::Mutex;
+
+use crate::image::{Image, OBJECT_BITS};
+use crate::library::{Functions, Handle};
+use crate::pool::checked;
+
+/// A younger time is no stamp. It is in whole seconds, so a rollback might get the same one. And a
+/// rollback that has set it may have yet to reach the leases, by which readers recognise one.
+const SETTLED_AFTER: Duration = Duration::from_secs(30);
+/// A new object gets a random time before 2004, since a rollback may have deleted an earlier one.
+const BIRTHS: Range<time_t> = 1..1 << 30;
+
+pub struct Objects {
+    image_id: String,
+    /// Also held while a write takes the list of snapshots from its context.
+    known: Mutex<Known>,
+}
+
+#[derive(Default)]
+struct Known {
+    /// What [`Image::changes`] was before the last review.
+    changes: Option<u64>,
+    /// Zero if only librbd can find the image's bytes.
+    plain_bytes: u64,
+    is_under_review: bool,
+}
+
+/// Writes to one object, which take effect together or not at all.
+pub struct Batch {
+    pub writes: Vec<(u64, Bytes)>,
+    pub is_guarded: bool,
+}
+
+pub fn object_at(address: u64) -> u64 {
+    address >> OBJECT_BITS
+}
+
+fn within_object(address: u64) -> u64 {
+    address % (1 << OBJECT_BITS)
+}
+
+impl Objects {
+    pub fn new(image_id: String) -> Arc<Self> {
+        Arc::new(Self { image_id, known: Mutex::default() })
+    }
+
+    pub fn name(&self, address: u64) -> String {
+        format!("rbd_data.{}.{:016x}", self.image_id, object_at(address))
+    }
+
+    /// If not, the request is for librbd. So are all from a change of the image until its review.
+    pub fn can_take(&self, image: &Image, range: &Range<u64>) -> bool {
+        let known = self.known.lock();
+        known.changes == Some(image.changes())
+            && range.end <= known.plain_bytes
+            && !range.is_empty()
+            && object_at(range.start) == object_at(range.end - 1)
+    }
+
+    /// If so, the caller sees to [`Self::review`].
+    pub fn wants_review(&self, image: &Image) -> bool {
+        let mut known = self.known.lock();
+        known.changes != Some(image.changes())
+            && !std::mem::replace(&mut known.is_under_review, true)
+    }
+
+    /// Learns the image's layout, and the snapshots that writes must leave alone.
+    pub fn review(&self, image: &Image) {
+        let (changes, pool) = (image.changes(), &image.pool);
+        let found = image.plain_bytes().and_then(|bytes| Ok((bytes, image.undated_snapshots()?)));
+        let mut known = self.known.lock();
+        let taken = found.and_then(|(bytes, snapshots)| {
+            let mut ids = Vec::from_iter(snapshots.iter().map(|it| it.id));
+            ids.sort_unstable_by(|one, other| other.cmp(one));
+            let (newest, count) = (ids.first().copied().unwrap_or(0), ids.len() as c_int);
+            let set = pool.library.rados_ioctx_selfmanaged_snap_set_write_ctx;
+            for context in [false, true].map(|is_guarded| pool.data_context(is_guarded)) {
+                // SAFETY: the list is copied, and no write is reading the last one.
+                checked(unsafe { set(context, newest, ids.as_mut_ptr(), count) })?;
+            }
+            Ok(bytes)
+        });
+        // librbd's own requests will report what is wrong.
+        let plain_bytes = taken.unwrap_or(0);
+        *known = Known { changes: Some(changes), plain_bytes, is_under_review: false };
+    }
+
+    /// `then` runs on one of Ceph's threads, and must not wait for Ceph.
+    pub fn read(
+        &self,
+        image: &Image,
+        range: Range<u64>,
+        then: impl FnOnce(io::Result<Stamped>) + Send + 'static,
+    ) {
+        let (library, context) = (image.pool.library, image.pool.data_context(false));
+        let (name, length) = (self.c_name(range.start), (range.end - range.start) as usize);
+        let (mut buffer, mut modified) = (vec![0; length], Vec::<time_t>::from([0]));
+        let (target, time) = (buffer.as_mut_ptr(), modified.as_mut_ptr());
+        let done = completion(library, move |outcome| {
+            let stamp = match outcome {
+                Ok(()) => stamp(range.start, modified[0]),
+                Err(error) if error.kind() == ErrorKind::NotFound => None,
+                Err(error) => return then(Err(error)),
+            };
+            // What lies past the object's end has stayed zero.
+            then(Ok(Stamped { bytes: buffer.into(), stamp }));
+        });
+        // SAFETY: the completion owns both targets, and the library copies the rest.
+        let code = unsafe {
+            let (operation, offset) =
+                ((library.rados_create_read_op)(), within_object(range.start));
+            (library.rados_read_op_stat)(operation, null_mut(), time, null_mut());
+            (library.rados_read_op_read)(operation, offset, length, target, null_mut(), null_mut());
+            let code =
+                (library.rados_aio_read_op_operate)(operation, context, done, name.as_ptr(), 0);
+            (library.rados_release_read_op)(operation);
+            code
+        };
+        assert_eq!(code, 0, "librados reports every failure to the callback");
+    }
+
+    /// `then` is as for a read, and keeps the image open.
+    pub fn write(
+        self: &Arc<Self>,
+        image: &Image,
+        batch: Batch,
+        then: impl FnOnce(io::Result<()>) + Send + 'static,
+    ) {
+        let (library, context) = (image.pool.library, image.pool.data_context(batch.is_guarded));
+        let (this, writes) = (Arc::clone(self), batch.writes.clone());
+        let done = completion(library, move |outcome| match outcome {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                let birth = Some(rand::random_range(BIRTHS));
+                this.send(library, context, &writes, birth, completion(library, then));
+            }
+            outcome => then(outcome),
+        });
+        self.send(library, context, &batch.writes, None, done);
+    }
+
+    /// Without a time of birth, the object must exist.
+    fn send(
+        &self,
+        library: &Functions,
+        context: Handle,
+        writes: &[(u64, Bytes)],
+        birth: Option<time_t>,
+        done: Handle,
+    ) {
+        let (name, mut time) = (self.c_name(writes[0].0), birth.unwrap_or(0));
+        // SAFETY: the library copies all that it is given.
+        let code = unsafe {
+            let operation = (library.rados_create_write_op)();
+            if birth.is_none() {
+                (library.rados_write_op_assert_exists)(operation);
+            }
+            for (address, data) in writes {
+                let offset = within_object(*address);
+                (library.rados_write_op_write)(operation, data.as_ptr(), data.len(), offset);
+            }
+            let (operate, known) = (library.rados_aio_write_op_operate, self.known.lock());
+            let code = operate(operation, context, done, name.as_ptr(), &mut time, 0);
+            drop(known);
+            (library.rados_release_write_op)(operation);
+            code
+        };
+        assert_eq!(code, 0, "librados reports every failure to the callback");
+    }
+
+    fn c_name(&self, address: u64) -> CString {
+        CString::new(self.name(address)).expect("the id came from C")
+    }
+}
+
+fn stamp(address: u64, modified: time_t) -> Option<Stamp> {
+    let value = u64::try_from(modified).ok().filter(|&it| it > 0)?;
+    let age = (SystemTime::UNIX_EPOCH + Duration::from_secs(value)).elapsed().ok()?;
+    (age >= SETTLED_AFTER).then_some(Stamp { part: object_at(address), value })
+}
+
+/// For exactly one operation.
+fn completion<F>(library: &'static Functions, then: F) -> Handle
+where
+    F: FnOnce(io::Result<()>) + Send + 'static,
+{
+    unsafe extern "C" fn finish<F: FnOnce(io::Result<()>)>(done: Handle, boxed: *mut c_void) {
+        // SAFETY: Ceph calls this once, with the box and the completion that were made below.
+        let (then, code) = unsafe {
+            let (library, then) = *Box::from_raw(boxed.cast::<(&'static Functions, F)>());
+            let code = (library.rados_aio_get_return_value)(done);
+            (library.rados_aio_release)(done);
+            (then, code)
+        };
+        then(checked(code).map(drop));
+    }
+    let (boxed, mut done) = (Box::into_raw(Box::new((library, then))), Handle::default());
+    // SAFETY: only `finish` frees the box.
+    unsafe { (library.rados_aio_create_completion2)(boxed.cast(), Some(finish::<F>), &mut done) };
+    done
+}
