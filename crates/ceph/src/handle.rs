@@ -9,8 +9,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::future::{join, ready};
+use futures::future::{join, join_all, ready};
 use futures::{FutureExt, TryFutureExt};
+use glockworks_disk::extents::split;
 use glockworks_disk::order::Order;
 use glockworks_disk::{Disk, DiskError, DiskFuture, Headroom, Key, OnRot, Stamped, check_range};
 use glockworks_runtime::sleep;
@@ -136,7 +137,18 @@ impl Link {
                         batch.or_default().push((number, (range.start, data)));
                         continue;
                     }
-                    Transfer::Zero => {}
+                    // librbd deletes a whole object.
+                    Transfer::Zero if range.end - range.start == 1 << OBJECT_BITS => {}
+                    Transfer::Zero => {
+                        let link = Arc::clone(self);
+                        self.objects.zero(&self.image, range, move |outcome| {
+                            link.finish(
+                                number,
+                                outcome.map(|()| Stamped::default()).map_err(failure),
+                            );
+                        });
+                        continue;
+                    }
                 }
             }
             let image = if needs_guard { self.guarded.get() } else { Some(&self.image) };
@@ -401,7 +413,22 @@ impl Disk for CephDisk {
     }
 
     fn write(&self, offset: u64, data: Bytes) -> DiskFuture<()> {
-        Box::pin(self.link.submit(offset, data.len() as u64, Transfer::Write(data)).map_ok(drop))
+        let submit =
+            |at, data: Bytes| self.link.submit(at, data.len() as u64, Transfer::Write(data));
+        let length = data.len() as u64;
+        if check_range(offset, length, self.link.known_bytes(), SECTOR_BYTES).is_err()
+            || length == 0
+        {
+            return Box::pin(submit(offset, data).map_ok(drop));
+        }
+        // A write to several objects would go through librbd, and cost each its stamp.
+        let parts = split(offset..offset + length, 1 << OBJECT_BITS).map(|part| {
+            submit(
+                part.start,
+                data.slice((part.start - offset) as usize..(part.end - offset) as usize),
+            )
+        });
+        Box::pin(join_all(parts).map(|all| all.into_iter().try_for_each(|it| it.map(drop))))
     }
 
     fn write_forced(&self, offset: u64, data: Bytes) -> DiskFuture<()> {

@@ -85,6 +85,7 @@ functions! {
     rados_write_op_create(Handle, c_int, Text);
     rados_write_op_assert_exists(Handle);
     rados_write_op_write(Handle, *const u8, usize, u64);
+    rados_write_op_zero(Handle, u64, u64);
     rados_write_op_omap_cmp(Handle, Text, u8, *const u8, usize, *mut c_int);
     rados_write_op_omap_set(Handle, *const Text, *const *const u8, *const usize, usize);
     rados_write_op_omap_rm_keys(Handle, *const Text, usize);

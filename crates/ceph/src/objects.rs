@@ -145,37 +145,62 @@ impl Objects {
         then: impl FnOnce(io::Result<()>) + Send + 'static,
     ) {
         let (library, context) = (image.pool.library, image.pool.data_context(batch.is_guarded));
-        let (this, writes) = (Arc::clone(self), batch.writes.clone());
+        let (this, writes) = (Arc::clone(self), Arc::new(batch.writes));
+        let send = move |birth, done| {
+            let fill = |operation| {
+                for (address, data) in &*writes {
+                    let (write, offset) = (library.rados_write_op_write, within_object(*address));
+                    // SAFETY: the operation is open, and copies the data.
+                    unsafe { write(operation, data.as_ptr(), data.len(), offset) };
+                }
+            };
+            this.change((library, context), writes[0].0, birth, fill, done);
+        };
+        let send_again = send.clone();
         let done = completion(library, move |outcome| match outcome {
             Err(error) if error.kind() == ErrorKind::NotFound => {
-                let birth = Some(rand::random_range(BIRTHS));
-                this.send(library, context, &writes, birth, completion(library, then));
+                send_again(Some(rand::random_range(BIRTHS)), completion(library, then));
             }
             outcome => then(outcome),
         });
-        self.send(library, context, &batch.writes, None, done);
+        send(None, done);
     }
 
-    /// Without a time of birth, the object must exist.
-    fn send(
+    /// Ceph shortens an object whose end is zeroed, and never makes or lengthens one for it.
+    pub fn zero(
         &self,
-        library: &Functions,
-        context: Handle,
-        writes: &[(u64, Bytes)],
+        image: &Image,
+        range: Range<u64>,
+        then: impl FnOnce(io::Result<()>) + Send + 'static,
+    ) {
+        let (library, context) = (image.pool.library, image.pool.data_context(false));
+        let done = completion(library, move |outcome| match outcome {
+            Err(error) if error.kind() == ErrorKind::NotFound => then(Ok(())),
+            outcome => then(outcome),
+        });
+        let (offset, length) = (within_object(range.start), range.end - range.start);
+        // SAFETY: the operation is open.
+        let fill = |operation| unsafe { (library.rados_write_op_zero)(operation, offset, length) };
+        self.change((library, context), range.start, None, fill, done);
+    }
+
+    /// Sends what `fill` adds to an operation. Without a time of birth, the object must exist.
+    fn change(
+        &self,
+        (library, context): (&Functions, Handle),
+        address: u64,
         birth: Option<time_t>,
+        fill: impl FnOnce(Handle),
         done: Handle,
     ) {
-        let (name, mut time) = (self.c_name(writes[0].0), birth.unwrap_or(0));
+        let (name, mut time) = (self.c_name(address), birth.unwrap_or(0));
         // SAFETY: the library copies all that it is given.
         let code = unsafe {
             let operation = (library.rados_create_write_op)();
             if birth.is_none() {
                 (library.rados_write_op_assert_exists)(operation);
             }
-            for (address, data) in writes {
-                let offset = within_object(*address);
-                (library.rados_write_op_write)(operation, data.as_ptr(), data.len(), offset);
-            }
+            fill(operation);
             let (operate, known) = (library.rados_aio_write_op_operate, self.known.lock());
             let code = operate(operation, context, done, name.as_ptr(), &mut time, 0);
             drop(known);

@@ -108,6 +108,8 @@ fn a_stamp_outlasts_writes_and_no_write_hides_a_rollback() {
         settle().await;
         disk.write(kept, filled(2, 512)).await.unwrap();
         disk.write(deleted, filled(2, 512)).await.unwrap();
+        disk.write(kept - 512, filled(2, 1024)).await.unwrap();
+        disk.discard(kept + 4096, 4096).await.unwrap();
         let before = [read(kept).await.stamp, read(deleted).await.stamp];
         assert!(before[0] == first && before.iter().all(Option::is_some), "{first:?} {before:?}");
 
