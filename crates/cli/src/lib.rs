@@ -18,9 +18,11 @@ mod metrics;
 mod orders;
 mod ownership;
 mod progress;
+mod quota;
 mod repair;
 mod revoke;
 mod roles;
+mod scan;
 mod scrub;
 mod size;
 mod snapshot;
@@ -60,6 +62,8 @@ enum Command {
     Drain(orders::DrainArguments),
     /// Check the volume, or repair it; exit with 0 only if it is clean
     Fsck(volume::FsckArguments),
+    /// Add up what folders and users have, by age and last use, or list files, straight from the disk
+    Scan(scan::Arguments),
     /// Check files' data against their checksums while the farm works, and add those that are missing
     #[command(after_long_help = scrub::HELP)]
     Scrub(scrub::Arguments),
@@ -73,6 +77,9 @@ enum Command {
     Format(volume::FormatArguments),
     /// Make the volume larger, while it is in use
     Grow(grow::Arguments),
+    /// Limit what a directory tree or a user may store, and show how much they have
+    #[command(subcommand)]
+    Quota(quota::Quota),
     /// Take, list, mount and delete snapshots of the volume
     #[command(subcommand)]
     Snapshot(snapshot::Snapshot),
@@ -151,12 +158,14 @@ fn run(command: &Command) -> Result<()> {
         Command::Fence(arguments) => orders::fence(arguments),
         Command::Drain(arguments) => orders::drain(arguments),
         Command::Fsck(arguments) => volume::fsck(arguments),
+        Command::Scan(arguments) => scan::run(arguments),
         Command::Scrub(arguments) => scrub::run(arguments),
         Command::Init(arguments) => init::run(arguments),
         Command::Certify(arguments) => certify::run(arguments),
         Command::Revoke(arguments) => revoke::run(arguments),
         Command::Format(arguments) => volume::format(arguments),
         Command::Grow(arguments) => grow::run(arguments),
+        Command::Quota(command) => quota::run(command),
         Command::Snapshot(command) => snapshot::run(command),
         Command::Upgrade(arguments) => upgrade::run(arguments),
         Command::RaiseLevel(config) => orders::raise_level(config),

@@ -92,6 +92,8 @@ impl Message<Work> {
             }
             Self::ReadChunk(inode, bytes) => is_inode(*inode, geometry) && is_within_a_chunk(bytes),
             Self::Deputise(..) | Self::Reserve(..) => true,
+            Self::Quotas(table) => table.fits(geometry),
+            Self::Draw(_) | Self::Recount(_) => true,
             Self::Grown(growth) => growth.is_well_formed(),
             Self::Moving { from, to } => {
                 [from.0, to.directory, to.parent].iter().all(|&it| is_inode(it, geometry))
@@ -104,7 +106,7 @@ impl Message<Work> {
             | Self::ReportTail(inode)
             | Self::Durable { inode, .. }
             | Self::Shrunk(inode)
-            | Self::Adopt(inode)
+            | Self::Unwalked(_, inode)
             | Self::SendStores(inode)
             | Self::ReportStores(inode)
             | Self::Removing(inode)
@@ -152,6 +154,9 @@ impl Work {
             (Self::Meet(_) | Self::Watch(_), Answer::EarlyMet(it, tail)) => {
                 describes(it, inode, geometry) && tail.is_well_formed()
             }
+            (Self::Meet(_) | Self::Watch(_), Answer::Joined(_, it, _, size)) => {
+                describes(it, inode, geometry) && *size <= SIZE_MAX
+            }
             (_, Answer::EarlyOffset(_, tail)) if !tail.is_well_formed() => false,
             (Self::Commit | Self::Repay(_) | Self::Withdraw, Answer::Done) => true,
             (Self::Lend(pages), Answer::Lent(runs)) => {
@@ -191,8 +196,8 @@ impl Work {
             | (Self::Reserve(_), Answer::Granted(_))
             | (Self::Claim(_), Answer::Granted(_) | Answer::Declined)
             | (Self::Deliver(_) | Self::Collect, Answer::Done)
-            | (Self::Move(_), Answer::Done | Answer::Declined)
-            | (Self::Attract(_) | Self::Gather | Self::AwaitWatchers(_), Answer::Done) => true,
+            | (Self::Move(_) | Self::AwaitWatchers(_), Answer::Done | Answer::Declined)
+            | (Self::Attract(_) | Self::Gather, Answer::Done) => true,
             (Self::Locate(pages) | Self::MayStore(pages), Answer::Layout(layout)) => {
                 layout.fits(pages, geometry)
             }

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use glockworks_cluster::rivalry::Use;
+use glockworks_format::counts::Account;
 use glockworks_format::sums::Sum;
 use serde::{Deserialize, Serialize};
 
@@ -104,7 +105,8 @@ pub(crate) enum Work {
     Gather,
     /// Is answered once every append that has been answered is durable.
     Commit,
-    /// Is answered once every watcher has at least this size, or the file's if that is less.
+    /// Is answered once every watcher has at least this size, or the file's if that is less. From
+    /// level 16 it is then `Declined`.
     AwaitWatchers(u64),
     Claim(Box<Claim>),
     /// Is answered once the directory has committed these intents.
@@ -229,13 +231,30 @@ pub(crate) enum Answer {
     SummedLayout(Layout, Vec<Sum>),
     Scrubbed(Scrubbed),
     /// These stand for `Description`, `Met` and `EarlyMet`, with a time of birth. From level 16 too.
-    BornDescription(NonZeroU64, Attributes),
-    BornMet(NonZeroU64, Attributes, Interest),
-    BornEarlyMet(NonZeroU64, Attributes, Tail),
+    BornDescription(Extras, Attributes),
+    BornMet(Extras, Attributes, Interest),
+    BornEarlyMet(Extras, Attributes, Tail),
     /// A reservation is to be asked of a deputy. From level 16.
     Referred(Referral),
     /// With the layout's sums while it travels, and how many of the first pages have blocks.
     Prepared((Layout, Vec<Sum>, u64)),
+    /// Replaces `Met` and `EarlyMet` from level 16, and [tells](super::proposals) a size. It has the
+    /// extras only while it travels.
+    Joined(Option<Extras>, Attributes, Interest, u64),
+}
+
+/// The attributes that an earlier release does not expect.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Extras {
+    born: Option<NonZeroU64>,
+    quota_tree: Option<Account>,
+    is_immutable: bool,
+}
+
+impl Extras {
+    fn of(&Attributes { born, quota_tree, is_immutable, .. }: &Attributes) -> Option<Self> {
+        Some(Self { born, quota_tree, is_immutable }).filter(|it| *it != Self::default())
+    }
 }
 
 impl Answer {
@@ -250,21 +269,29 @@ impl Answer {
                 let sums = std::mem::take(&mut layout.sums);
                 Self::Prepared((layout, sums, with_blocks))
             }
-            Self::Description(it @ Attributes { born: Some(born), .. }) => {
-                Self::BornDescription(born, it)
+            Self::Description(it) if let Some(extras) = Extras::of(&it) => {
+                Self::BornDescription(extras, it)
             }
-            Self::Met((it @ Attributes { born: Some(born), .. }, interest)) => {
-                Self::BornMet(born, it, interest)
+            Self::Met((it, interest)) if let Some(extras) = Extras::of(&it) => {
+                Self::BornMet(extras, it, interest)
             }
-            Self::EarlyMet(it @ Attributes { born: Some(born), .. }, tail) => {
-                Self::BornEarlyMet(born, it, tail)
+            Self::EarlyMet(it, tail) if let Some(extras) = Extras::of(&it) => {
+                Self::BornEarlyMet(extras, it, tail)
+            }
+            Self::Joined(_, it, interest, size) => {
+                Self::Joined(Extras::of(&it), it, interest, size)
             }
             other => other,
         }
     }
 
     pub(super) fn unpacked(self) -> Self {
-        let with = |born, attributes| Attributes { born: Some(born), ..attributes };
+        let with = |Extras { born, quota_tree, is_immutable }, attributes| Attributes {
+            born,
+            quota_tree,
+            is_immutable,
+            ..attributes
+        };
         match self {
             Self::SummedLayout(mut layout, sums) => {
                 layout.sums = sums;
@@ -274,9 +301,12 @@ impl Answer {
                 layout.sums = sums;
                 Self::Prepared((layout, Vec::new(), with_blocks))
             }
-            Self::BornDescription(born, it) => Self::Description(with(born, it)),
-            Self::BornMet(born, it, interest) => Self::Met((with(born, it), interest)),
-            Self::BornEarlyMet(born, it, tail) => Self::EarlyMet(with(born, it), tail),
+            Self::BornDescription(extras, it) => Self::Description(with(extras, it)),
+            Self::BornMet(extras, it, interest) => Self::Met((with(extras, it), interest)),
+            Self::BornEarlyMet(extras, it, tail) => Self::EarlyMet(with(extras, it), tail),
+            Self::Joined(Some(extras), it, interest, size) => {
+                Self::Joined(None, with(extras, it), interest, size)
+            }
             other => other,
         }
     }

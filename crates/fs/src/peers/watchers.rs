@@ -12,11 +12,15 @@ use glockworks_runtime::Instant;
 use serde::{Deserialize, Serialize};
 
 use crate::interface::Interest;
-use crate::signal::Signal;
+use crate::signal::{Queue, Signal, Ticket};
 
 /// The last of a race waits this long for a successor, for each call that one would save it.
 const PATIENCE_FOR_EACH: Duration = Duration::from_micros(250);
 const LONGEST_PATIENCE: Duration = Duration::from_millis(50);
+/// A busy log's readers are told at most once in this time for each of them, so that more appends share
+/// each call. With few appenders no more would come, so there is a limit for each of those too.
+const PAUSE_FOR_A_READER: Duration = Duration::from_millis(1);
+const PAUSE_FOR_AN_APPENDER: Duration = Duration::from_micros(50);
 /// A node counts as an active appender for one or two periods of this length.
 const PERIOD: Duration = Duration::from_secs(2);
 
@@ -48,6 +52,12 @@ pub(crate) struct Watchers {
     wanted_by_all: Cell<u64>,
     /// The greatest size that a host has read or written, which may not be durable yet.
     seen: Cell<u64>,
+    /// The sizes that changes are waiting to give the file. See `hot::proposals`.
+    proposed: RefCell<Vec<u64>>,
+    pub(crate) proposals: Queue,
+    last_proposal: Cell<Option<Instant>>,
+    /// A proposal has relieved a racer, and so its own change has raced.
+    has_relieved: Cell<bool>,
     activity: Cell<Activity>,
     /// How many changes that may have grown the file have not been answered.
     racers: Cell<u32>,
@@ -93,6 +103,7 @@ impl Watchers {
 
     /// For a node that is opening the file, and is about to learn from its answer that it has `size`.
     pub(crate) fn join(&self, member: Incarnation, word: Word, size: u64) {
+        self.wanted.update(|wanted| wanted.max(size));
         let mut members = self.members.borrow_mut();
         let watcher = members.entry(member).or_insert(Watcher { size, ..Watcher::default() });
         watcher.said = watcher.said.max(word.number);
@@ -139,24 +150,30 @@ impl Watchers {
         self.activity.set(activity);
     }
 
-    pub(crate) fn has_readers(&self) -> bool {
-        !self.readers.borrow().is_empty()
-    }
-
     pub(crate) fn is_of_a_log(&self) -> bool {
         self.activity.get().period.is_some()
     }
 
     /// How long the last of a race waits for another to take its place, before it tells everybody.
     pub(crate) fn patience(&self) -> Duration {
-        let [now, before] = self.activity.get().appenders;
-        let saved = now.max(before).min(self.members.borrow().len() as u32);
+        let saved = self.appenders().min(self.members.borrow().len() as u32);
         (PATIENCE_FOR_EACH * saved).min(LONGEST_PATIENCE)
+    }
+
+    /// When the next group of appends is due.
+    pub(crate) fn end_of_pause(&self) -> Option<Instant> {
+        let pause = PAUSE_FOR_A_READER * self.readers.borrow().len() as u32;
+        Some(self.last_proposal.get()? + pause.min(PAUSE_FOR_AN_APPENDER * self.appenders()))
+    }
+
+    fn appenders(&self) -> u32 {
+        let [now, before] = self.activity.get().appenders;
+        now.max(before)
     }
 
     /// Returns whether another is under way.
     pub(crate) fn begin_growth(&self) -> bool {
-        self.racers.replace(self.racers.get() + 1) > 0
+        (self.racers.replace(self.racers.get() + 1) > 0) | self.has_relieved.take()
     }
 
     pub(crate) fn end_growth(&self) {
@@ -168,6 +185,26 @@ impl Watchers {
             self.seen.set(size);
             self.moved_on.raise();
         }
+    }
+
+    pub(crate) fn has_seen(&self, size: u64) -> bool {
+        self.seen.get() >= size
+    }
+
+    pub(crate) fn propose(&self, size: u64, now: Instant) -> Ticket {
+        self.last_proposal.set(Some(now));
+        self.has_relieved.set(self.racers.get() > 0);
+        self.proposed.borrow_mut().push(size);
+        self.wanted.update(|wanted| wanted.max(size));
+        self.moved_on.raise();
+        self.proposals.join()
+    }
+
+    pub(crate) fn end_proposal(&self, size: u64) {
+        let mut proposed = self.proposed.borrow_mut();
+        let place = proposed.iter().position(|&it| it == size).expect("it has been proposed");
+        proposed.swap_remove(place);
+        self.wanted.set(proposed.iter().copied().fold(self.seen.get(), u64::max));
     }
 
     pub(crate) fn greatest_size(&self) -> u64 {

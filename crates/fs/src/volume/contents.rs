@@ -9,7 +9,7 @@ use glockworks_format::extents::{self, Extent};
 use glockworks_format::{inline, sums::Sum};
 use serde::{Deserialize, Serialize};
 
-use super::attributes::{drop_privileges, may_be_running, touch};
+use super::attributes::{drop_privileges, may_be_running, require_mutable, touch};
 use super::clearing::require_zeros_up_to;
 use super::edges::Sectors;
 use super::file::{PAGE, bytes_within, check_growth, pages_of, regular_file};
@@ -109,6 +109,13 @@ pub(crate) fn fill_hole(
     };
     let extent = Extent { logical: hole.start, physical: run.start, length: run.length, unwritten };
     extents::insert(change, tree, extent)?;
+    // The fault that a block is lent for may only be reading.
+    if !(unwritten
+        && change.is_a_loan
+        && change.inode_mut(inode)?.add_lent_blocks(run.length.into()))
+    {
+        change.answer_to_quotas(inode);
+    }
     if change.space.backing.grain_bytes().is_some() {
         // A long allocation writes nothing else, but each new group's header can count for megabytes.
         let group = change.geometry.group_of_block(run.start).expect("it came from a group");
@@ -212,7 +219,7 @@ pub(crate) fn write_segment(
     inode: InodeId,
     segment: &Segment,
 ) -> Step<()> {
-    let size = regular_file(change, inode)?.size.get();
+    let size = require_mutable(regular_file(change, inode)?)?.size.get();
     let (offset, mut data) = (segment.offset, segment.data.clone());
     if !segment.may_grow {
         if change.search == Search::Always {
