@@ -1,0 +1,57 @@
++++
+topic = "store"
+about = "a check for rollbacks inside each read, and one write for each object"
++++
+
+# Ceph by the object
+
+## The problem
+
+Release 0.6.0 followed each read from Ceph with two more, to [notice a rollback](bugs/ceph-rollback-gives-old-data.md). All nodes sent those to the same two objects. And each sector that a commit placed was a write of its own, at about 2 ms of the OSDs' time.
+
+These are one task's requests before the change, from a trace of the handle. Four nodes ran 32 processes for 8 s, with cold caches and a library of 64 MiB, on a volume of 4G.
+
+| Reads | At 15 tasks/s | Flat out | Writes | At 15 tasks/s | Flat out |
+|---|---|---|---|---|---|
+| Checks for a rollback | 27.6 | 36.8 | Journal records, and their copies | 8.7 | 6.8 |
+| Data | 10.2 | 14.6 | Data | 4.8 | 8.7 |
+| Nodes of trees | 2.3 | 2.5 | Inodes, group headers and nodes of trees, in place | 4.0 | 3.8 |
+| Other metadata | 0.6 | 0.5 | Their witnesses | 2.1 | 2.0 |
+| The ledger and notices | 0.8 | 0.7 | Renewals, and journals' headers | 1.0 | 1.0 |
+
+## The check
+
+| Option | Verdict |
+|---|---|
+| Check only at renewals | It is the bug |
+| Hear of a rollback from Ceph | As far as we know librbd, it tells the image's users only afterwards. Not tried |
+| Check only while the image has a snapshot | A farm with backups always has one. Not built |
+| One check for all reads in flight | A node has few at once, and each would wait for up to two checks. Not built |
+| An object's version, with each read | Each write changes it, so frames and logs would still be checked. Not built |
+| **An object's time of modification, with each read** | Chosen |
+
+A rollback sets that time, and a write that is dated zero keeps it. librbd cannot date a write, so the handle now goes to the objects itself (`ceph::objects`). The time is then a *stamp*, which only other programs change.
+A node skips the check for a read whose stamp it had read before a check that passed (`cluster::member::hindsight`). Any other read is checked as before.
+
+| What could hide a rollback | Why it does not |
+|---|---|
+| Another node writes to the object afterwards | Its write keeps the time. One of release 0.6.0 sets a new time |
+| The rollback deletes the object, and a write makes it again | A write asks that its object exists. If not, it is sent again with a random old time |
+| The rollback comes in the same second as the last change of the time | A time under 30 s old is no stamp |
+| All OSDs are started again from old disks, stamps and all | Stamps count only for 1 s after the start of a check that passed, and each renewal makes one. This is by reasoning, and has only a unit test |
+
+The handle must now tell Ceph the image's snapshots with each write. librbd calls it back before it answers a notice of one, and until the list has been read again, requests go through librbd.
+So do all of a clone, or of an image with another layout, and reads that span two objects. A librados that ignored a write's date would make objects that are being written as dear to read as before, and no less safe.
+
+## The writes
+
+`Disk::submit_together` lets a handle join the writes of one step of a commit. Those to one object become one operation. A group's header, its inodes and their witnesses mostly share an object.
+A full pool refuses such an operation whole, so its writes are then sent one by one.
+
+The two halves of a journal share an object only on a small volume. Dropping the second half on Ceph would save a write for each commit, but breaks the promise that one damaged copy of a record loses nothing. So it stays.
+
+## Wrong guesses
+
+- **That the old test still guarded the check.** With a stamp that never changes, `ceph-rollback-gives-old-data` passed. So did a first form of a quicker script, twice, until its two blocks had the same checksum: since that bug, checksums of data stop such a read too.
+  [`ceph-quick-rollback-gives-old-data`](../tests/bugs/wrong/ceph-quick-rollback-gives-old-data.py) shows the stale read with that build.
+- **That the checks were most of the cost.** They were most of the requests, but the OSDs' time goes to writes.
