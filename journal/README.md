@@ -53,6 +53,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A commit in one request](a-commit-in-one-request.md)
 - [A disk on Ceph](a-disk-on-ceph.md): a replicated disk that we do not write
 - [A store that fills](a-store-that-fills.md)
+- [Ceph by the object](ceph-by-the-object.md): a check for rollbacks inside each read, and one write for each object
 - [Checksums in the block store](checksums-in-the-store.md)
 - [Fencing on a real SAN](fencing-on-a-san.md): a SAN has no store
 - [Hiding the store's restarts, and refusing one that went back in time](hiding-store-restarts.md)
