@@ -10,7 +10,7 @@ The figures are in [what one failure costs](what-one-failure-costs.md).
 
 ## A frozen master
 
-It cost the others 5 s. A pulse reported a loss only at the first beat after 1.5 s, and the limit was 3 s.
+It cost the others 3 to 5 s, with their backlog. A pulse reported a loss only at the first beat after 1.5 s, and the limit was 3 s.
 
 | Option | Verdict |
 |---|---|
@@ -43,7 +43,9 @@ A healthy host that waits for a frozen node let its callers' 4 s run out. They t
 
 The plan was to have the host answer `Busy`. But it cannot say that of work which is half done. The caller now simply goes on listening for those 2 s. The host's limit for changing anything is as before, and no message is new.
 
-## Tests that changed
+## Tests
+
+[`frozen-master-is-kept`](../tests/bugs/stuck/frozen-master-is-kept.py) is new. These changed, and nobody else has checked that yet:
 
 | Test | Change |
 |---|---|

@@ -49,6 +49,7 @@ So one `statfs` still costs a call to each node. But all that overlap share it, 
 ## Bulk
 
 Past 128 members, a pair's first 15 calls went through a master, tiles too. A call of 8 KiB now dials and waits for that, unless a smaller one is still out by way of a master. A large answer to a small call still takes the call's route.
+On 160 mounts, in one run each, a task then sent the masters 13 KB, where it had sent 25.
 
 ## Figures
 

@@ -31,7 +31,7 @@ On an overloaded machine many nodes are a little late. So a node reports from 12
 
 ## Moving the hosting
 
-The mark is in the view, so that every node passes a marked foster over. A caller that finds a marked host ousts it, by the request that it already had for hosts that do not answer.
+The mark is in the view, so that every node knows it. A caller that finds a marked host ousts it, by the request that it already had for hosts that do not answer.
 If the host resigned instead, its own next call would take the lock back. A marked node still hosts what nobody else calls, so no work is left without a host.
 
 The mark needs no witness, since it costs the node nothing. A single pause of a second sets it.
@@ -55,5 +55,5 @@ A node that is fenced for its toll is not kept out afterwards. With no agent its
 ## What is left
 
 - Pauses that make a pulse less than 0.5 s late count for nothing.
-- A stuttering node that others need for more than hosting costs them two or three pauses, not one.
+- A stuttering node that others need for more than hosting [costs them two or three pauses and a lease](what-one-failure-costs.md#the-stuttering-node), not one pause.
 - A marked node can still be a deputy in a storm of creates.
