@@ -21,6 +21,7 @@ A false alarm must cost no more than a rebuild. By reading, there were three way
 
 - **The node was the late one.** Its own pause now counts for nothing, since the time runs from when it asked.
 - **All masters stood still together,** as on a starved machine, and the first to run again benched the others. A master's silence now counts only from when the node last said that it had lost the judge too.
+  I thought that enough, and a shift of the simulator's seeds showed that it was not. A judge that had stalled last read an old pulse which named only the others. So the count also begins anew after its own stall.
 - **A member is dead or silent.** Moved shards then wait for its fencing, which can take an operator. So the limit stays 3 s meanwhile. Haste would gain nothing there.
 
 Calls that went through a benched master now take another route at once.

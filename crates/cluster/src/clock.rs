@@ -12,20 +12,30 @@ pub struct AttentiveClock {
     longest_step: Duration,
     read_at: Cell<Instant>,
     reading: Cell<Instant>,
+    stalled_at: Cell<Option<Instant>>,
 }
 
 impl AttentiveClock {
     /// The owner promises to read it every `period`, so that any longer gap is a stall.
     pub fn new(period: Duration) -> Self {
         let start = now();
-        Self { longest_step: period * 5 / 4, read_at: Cell::new(start), reading: Cell::new(start) }
+        let (read_at, reading, stalled_at) = (Cell::new(start), Cell::new(start), Cell::new(None));
+        Self { longest_step: period * 5 / 4, read_at, reading, stalled_at }
     }
 
     pub fn now(&self) -> Instant {
         let real = now();
-        let step = (real - self.read_at.replace(real)).min(self.longest_step);
-        self.reading.set(self.reading.get() + step);
+        let gap = real - self.read_at.replace(real);
+        self.reading.set(self.reading.get() + gap.min(self.longest_step));
+        if gap >= 2 * self.longest_step {
+            self.stalled_at.set(Some(self.reading.get()));
+        }
         self.reading.get()
+    }
+
+    /// Its first reading after the latest long stall.
+    pub fn stalled_at(&self) -> Option<Instant> {
+        self.stalled_at.get()
     }
 }
 

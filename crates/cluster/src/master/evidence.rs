@@ -128,12 +128,6 @@ impl Witness {
         }
     }
 
-    /// The part of another master's silence in which it has heard this one. Masters that were held up
-    /// together, as on one busy machine, must not be benched by the first to run again.
-    pub fn silence_beside_me(&self, loss: &Loss, now: Instant) -> Duration {
-        self.missed_me_at.map_or(loss.silence, |at| loss.silence.min(now - at))
-    }
-
     pub fn has_disk(&self, now: Instant) -> bool {
         self.renewed_at.is_some_and(|renewed_at| now - renewed_at < LATE)
     }
@@ -220,6 +214,8 @@ pub struct Evidence {
     sign_of_life: (u64, Instant),
     last_served_at: Option<Instant>,
     lacked_store_at: Option<Instant>,
+    /// When this master last ran again after standing still. The pulses that it then read were old.
+    pub stalled_at: Option<Instant>,
     /// When most members last had trouble with one and the same master, or with the disk.
     server_troubled_at: Option<Instant>,
     /// A live member's link to the disk has just gone bad, or is its only good one.
@@ -249,6 +245,7 @@ impl Evidence {
             sign_of_life: (view.disk_serial, now),
             last_served_at: None,
             lacked_store_at: None,
+            stalled_at: None,
             server_troubled_at: None,
             wants_comparison: false,
             wants_flush: false,
@@ -396,6 +393,13 @@ impl Evidence {
                 witness.toll.forgive();
             }
         }
+    }
+
+    /// The part of another master's silence in which this one was running, and `voter` heard it. Masters
+    /// that were held up together, as on one busy machine, must not be benched by the first to run again.
+    pub fn silence_beside_me(&self, voter: &Witness, loss: &Loss, now: Instant) -> Duration {
+        let since = voter.missed_me_at.max(self.stalled_at);
+        since.map_or(loss.silence, |at| loss.silence.min(now - at))
     }
 
     /// If so, a member whose links are bad may only be sharing that server's machine or switch.

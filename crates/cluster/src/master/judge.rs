@@ -219,7 +219,8 @@ impl Hearing<'_> {
             } else if bad_link
                 || wants_relief
                 || most_say(&|voter, loss| {
-                    loss.refused || voter.silence_beside_me(loss, self.now) >= silence
+                    loss.refused
+                        || self.evidence.silence_beside_me(voter, loss, self.now) >= silence
                 })
             {
                 self.draft.push(Change::Bench(master));

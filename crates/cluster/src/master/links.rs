@@ -189,6 +189,7 @@ fn handle(server: &Server, state: &mut State, member: Incarnation, message: ToMa
             if state.evidence.pulse(member, pulse, server.clock.now()) {
                 server.news.notify_one();
             }
+            state.evidence.stalled_at = server.clock.stalled_at();
         }
         ToMaster::Plea(asked) => {
             if let Some(entry) = state.view.members.get(&member).filter(|it| it.is_live())

@@ -91,6 +91,27 @@ fn masters_that_stand_still_together_are_not_benched_by_the_first_to_run_again()
     });
 }
 
+/// The first pulses that it reads as it wakes name only the others.
+#[test]
+fn nor_by_one_that_stood_still_a_beat_later() {
+    tell(ROOMY, async |simulation, [a, ..]| {
+        let farm = &simulation.farm;
+        seconds(5).await;
+        let shards = || a.mount.life.member().expect("it is running").view().shards.clone();
+        let before = shards();
+        let pause = async |(master, (delay, length))| {
+            let process = farm.process(master).expect("it is running");
+            world().sleep(Duration::from_millis(delay)).await;
+            world().pause(process);
+            world().sleep(Duration::from_millis(length)).await;
+            world().resume(process);
+        };
+        let times = [(500, 2_000), (0, 2_800), (0, 2_800)];
+        farm.episode(Vec::new(), false, join_all(farm.masters().zip(times).map(pause))).await;
+        assert_eq!(shards(), before);
+    });
+}
+
 #[test]
 fn a_node_whose_link_was_once_bad_outlasts_a_restart_of_all_the_masters() {
     tell(ROOMY, async |simulation, _| {
