@@ -34,11 +34,14 @@ It had been [turned down](bugs/hidden-end-is-seen.md#what-was-tried), since a no
 
 **A wrong guess.** I took starved threads for the whole bug. But a reply that a frozen daemon sends after its fencing is dropped by the kernel, and `SEEK_END` then returns the size that is there. No wait covers that, hence the second step.
 
+**Another.** My first version waited for any thread that was asleep on a page with `attr` or `stat` on its stack. A truncate on any mount matched that, and might itself be waiting for the failed node's lock.
+Two runs of the audit got their proof 20 s late, when calls ran out. Their sleepers were not identified, but [`sleeper-holds-up-proof`](../tests/bugs/stuck/sleeper-holds-up-proof.py) shows the same wait with a truncate. Of the sleepers, only a seek now counts.
+
 ## The cost
 
 - A failed node lists the machine's threads once, if it has a file open for reading. After a crash that runs beside the 125 ms that it waited anyway.
 - A thread that is starved within a `stat` or a seek holds up the proof. It is lent a processor, except after a crash, when the book of loans is closed.
-- A seek that waits for a page whose read is held keeps the proof back until calls are failed, 25 s into the cover.
+- A seek that waits for a page whose read is held keeps the proof back until calls are failed, 25 s into the cover. A stack does not name the mount, so such a seek on any other FUSE mount does that too, for 30 s at most.
 
 ## What is left
 

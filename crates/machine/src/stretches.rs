@@ -21,6 +21,8 @@ const PAUSE: Duration = Duration::from_millis(1);
 /// Any user can starve a thread on purpose, and other nodes wait meanwhile. So one that takes longer
 /// than this is lent a processor.
 const USUAL_WAIT: Duration = Duration::from_millis(20);
+/// By then our own reads have been failed, so a page that is still locked is another mount's.
+const LONGEST_OWN_READ: Duration = Duration::from_secs(30);
 /// How the last function of a whole stack begins. The last is for the kernel's own threads.
 const ENTRIES: [&str; 4] = [" entry_", " asm_", " el0", " ret_from_fork"];
 
@@ -31,6 +33,9 @@ pub struct Stretch<'a> {
     pub machine: &'a (dyn Machine + 'static),
     /// A thread that is in the stretch has one of these words on its stack.
     pub functions: &'static [&'static str],
+    /// The same, for one that waits for a page. That can last as long as any call, on any mount, so
+    /// they must match nothing else. Empty if no thread sleeps in the stretch.
+    pub sleeping_functions: &'static [&'static str],
     pub turn: TurnAtStacks,
 }
 
@@ -55,8 +60,9 @@ impl Progress {
 }
 
 impl Stretch<'_> {
-    /// For all of the machine's threads. `may_block` is as in [`Caller`].
-    pub async fn outwait_everyone(&self, may_block: bool) {
+    /// For all of the machine's threads.
+    pub async fn outwait_everyone(&self) {
+        let may_block = !self.sleeping_functions.is_empty();
         let find_suspects = async move |worker: &dyn Worker| {
             let mut suspects = Vec::new();
             for thread in worker.threads().await {
@@ -79,6 +85,25 @@ impl Stretch<'_> {
             biased;
             () = self.watch(caller) => {}
             () = self.see_outside(caller.thread) => {}
+            () = self.see_asleep_elsewhere(caller.thread), if !self.sleeping_functions.is_empty() => {}
+        }
+    }
+
+    /// It takes no turn, since a sleeper has no other way to be cleared.
+    async fn see_asleep_elsewhere(&self, thread: u32) {
+        let functions = self.sleeping_functions;
+        let is_asleep =
+            || self.machine.glance(thread, "wchan").is_ok_and(|it| is_a_wait_for_a_page(&it));
+        let lacks_them = async move |worker: &dyn Worker| {
+            let stack = worker.read_about_thread(thread, "stack").await.unwrap_or_default();
+            let text = String::from_utf8_lossy(&stack);
+            is_a_wait_for_a_page(&stack) && !functions.iter().any(|name| text.contains(name))
+        };
+        let began = now();
+        let is_elsewhere =
+            async || began.elapsed() >= LONGEST_OWN_READ || self.machine.start(lacks_them).await;
+        while !(is_asleep() && is_elsewhere().await && is_asleep()) {
+            sleep(USUAL_WAIT / 2).await;
         }
     }
 

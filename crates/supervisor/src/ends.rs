@@ -29,6 +29,8 @@ pub const HIDDEN_END: u64 = LARGEST_FILE + 1;
 /// a program outside our process namespace, which cannot be seen. It is half of [`super::LEASE_MARGIN`].
 pub const TIME_FOR_STATS: Duration = Duration::from_millis(125);
 const LOOKING_AT_A_SIZE: &[&str] = &["attr", "stat", "seek"];
+/// A reply with a new size makes its caller wait for pages. Only a seek then reads the kernel's size.
+const WAITING_TO_LOOK: &[&str] = &["fuse_file_llseek"];
 
 /// Each node, and the size to hide its end behind. `FIONREAD` cannot be made to fail, and keeps only
 /// the low 32 bits of the kernel's size. So those stay as they were.
@@ -56,10 +58,13 @@ pub fn hide(
         }
         // The daemon may have frozen just as it was to answer.
         last_seek.inspect(|&unique| machine.fail(unique, Errno::EIO));
-        let looks =
-            Stretch { machine: &*machine, functions: LOOKING_AT_A_SIZE, turn: Arc::default() };
-        // A reply with a new size makes its caller wait for the file's pages.
-        join(looks.outwait_everyone(true), sleep(least_wait)).await;
+        let looks = Stretch {
+            machine: &*machine,
+            functions: LOOKING_AT_A_SIZE,
+            sleeping_functions: WAITING_TO_LOOK,
+            turn: Arc::default(),
+        };
+        join(looks.outwait_everyone(), sleep(least_wait)).await;
         let raise = async move |worker: &dyn Worker| {
             for (node, size) in files {
                 let _not_cached = worker.raise_size(node, size).await;

@@ -114,10 +114,15 @@ impl SizeCache {
             let cache = self.shared();
             spawn(async move {
                 let turn = cache.readers.borrow().turn_at_stacks.clone();
-                let read = Stretch { machine: &*cache.gateway.machine, functions: READING, turn };
+                let read = Stretch {
+                    machine: &*cache.gateway.machine,
+                    functions: READING,
+                    sleeping_functions: &[],
+                    turn,
+                };
                 while let Some(waiters) = cache.take_waiters(caller.thread) {
                     match caller.thread {
-                        EVERYONE => read.outwait_everyone(caller.may_block).await,
+                        EVERYONE => read.outwait_everyone().await,
                         _ => read.outwait(caller).await,
                     }
                     drop(waiters);
