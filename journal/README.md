@@ -45,7 +45,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Testing the two stages](testing-the-two-stages.md): what a model that had not written them tried on the stages, the watchdog and long timeouts
 - [What a backlog costs](what-a-backlog-costs.md): kills at the peak; a late task costs no more; one new host for all of a stalled one's callers
 - [Grading a node by what it costs others](what-a-node-costs-others.md): nodes that keep pausing or are far away lose their hosting, and are fenced only for their toll
-- [What one failure costs](what-one-failure-costs.md)
+- [What one failure costs](what-one-failure-costs.md): the longest call on a healthy node for each kind of failure, against its aim
 - [When etcd, or the disk, comes back from the past](when-etcd-forgets.md)
 - [Who writes the view, and how it spreads](who-writes-the-view.md)
 
