@@ -10,7 +10,7 @@ The figures are in [what one failure costs](what-one-failure-costs.md).
 
 ## A frozen master
 
-It cost the others 5 s. A pulse reported a loss only at the first beat after 1.5 s, and the limit was 3 s.
+It cost the others 3 to 5 s, with their backlog. A pulse reported a loss only at the first beat after 1.5 s, and the limit was 3 s.
 
 | Option | Verdict |
 |---|---|
@@ -21,6 +21,7 @@ A false alarm must cost no more than a rebuild. By reading, there were three way
 
 - **The node was the late one.** Its own pause now counts for nothing, since the time runs from when it asked.
 - **All masters stood still together,** as on a starved machine, and the first to run again benched the others. A master's silence now counts only from when the node last said that it had lost the judge too.
+  I thought that enough, and a shift of the simulator's seeds showed that it was not. A judge that had stalled last read an old pulse which named only the others. So the count also begins anew after its own stall.
 - **A member is dead or silent.** Moved shards then wait for its fencing, which can take an operator. So the limit stays 3 s meanwhile. Haste would gain nothing there.
 
 Calls that went through a benched master now take another route at once.
@@ -43,7 +44,9 @@ A healthy host that waits for a frozen node let its callers' 4 s run out. They t
 
 The plan was to have the host answer `Busy`. But it cannot say that of work which is half done. The caller now simply goes on listening for those 2 s. The host's limit for changing anything is as before, and no message is new.
 
-## Tests that changed
+## Tests
+
+[`frozen-master-is-kept`](../tests/bugs/stuck/frozen-master-is-kept.py) is new. These changed, and nobody else has checked that yet:
 
 | Test | Change |
 |---|---|
