@@ -50,8 +50,28 @@ A full pool refuses such an operation whole, so its writes are then sent one by 
 
 The two halves of a journal share an object only on a small volume. Dropping the second half on Ceph would save a write for each commit, but breaks the promise that one damaged copy of a record loses nothing. So it stays.
 
+## What it gained
+
+The same load, flat out, on fresh volumes of 1T with three OSDs. All shared four cores of a machine whose load was 130 to 300, and ran in turn. The counts are the OSDs' own. **Release 0.5.0 was a release build, and the other two were quick builds**, which favours it.
+
+| Each run | Tasks/s | A task's reads | Its writes | Its time at the OSDs, ms |
+|---|---|---|---|---|
+| Before, at a07bee88 | 26, 28 | 28, 29 | 17.8, 18.4 | 49, 48 |
+| After | 38, 39, 25 | 9.7, 9.4, 12.0 | 10.2, 10.9, 13.4 | 31, 32, 40 |
+| Release 0.5.0 | 54, 59, 55 | 10.1, 9.5, 9.8 | 11.1, 11.2, 10.4 | 29, 26, 26 |
+| CephFS, by `ceph-fuse` | 34, 20, 28 | 6.6, 7.2, 6.6 | 11.2, 11.1, 11.1 | 34, 35, 34 |
+
+CephFS gave 99 to 157 wrong answers or errors in each run, before its check was cut short. The others gave none.
+
+**The aims were missed:** 8 reads, 8 writes, and four times the rate of 0.5.0. The counts are back at that release's, and the rate is about two thirds of it. How much of that gap is the build's was not measured.
+Four times its rate would leave a task 18 ms of the four cores, which is less than its writes alone cost the OSDs. So it needs far fewer commits.
+
+The second row also has other changes, among them fewer commits for appends. Without that one, and before long writes and discards kept their stamps, one run on 4G at 15 tasks/s went from 44 reads and 21.5 writes to 22.8 and 12.2.
+On 1T, where a journal's halves lie apart, it made 21.7 and 15.2. Stamps change only the reads, and joining only the writes.
+
 ## Wrong guesses
 
 - **That the old test still guarded the check.** With a stamp that never changes, `ceph-rollback-gives-old-data` passed. So did a first form of a quicker script, twice, until its two blocks had the same checksum: since that bug, checksums of data stop such a read too.
   [`ceph-quick-rollback-gives-old-data`](../tests/bugs/wrong/ceph-quick-rollback-gives-old-data.py) shows the stale read with that build.
+- **That long writes and discards could stay with librbd.** Each costs its objects their stamps for 30 s, and the first form still made 22 to 33 reads a task.
 - **That the checks were most of the cost.** They were most of the requests, but the OSDs' time goes to writes.
