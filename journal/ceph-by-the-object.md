@@ -37,7 +37,7 @@ A node skips the check for a read whose stamp it had read before a check that pa
 |---|---|
 | Another node writes to the object afterwards | Its write keeps the time. One of release 0.6.0 sets a new time |
 | The rollback deletes the object, and a write makes it again | A write asks that its object exists. If not, it is sent again with a random old time |
-| The rollback comes in the same second as the last change of the time | A time under 30 s old is no stamp |
+| The rollback sets the time that the object had already | Only such a random time is a stamp. At first any time over 30 s old was, and [a slow clock defeated that](bugs/ceph-slow-clock-hides-rollback.md) |
 | All OSDs are started again from old disks, stamps and all | Stamps count only for 1 s after the start of a check that passed, and each renewal makes one. This is by reasoning, and has only a unit test |
 
 The handle must now tell Ceph the image's snapshots with each write. librbd calls it back before it answers a notice of one, and until the list has been read again, requests go through librbd.
@@ -75,3 +75,21 @@ On 1T, where a journal's halves lie apart, it made 21.7 and 15.2. Stamps change 
   [`ceph-quick-rollback-gives-old-data`](../tests/bugs/wrong/ceph-quick-rollback-gives-old-data.py) shows the stale read with that build.
 - **That long writes and discards could stay with librbd.** Each costs its objects their stamps for 30 s, and the first form still made 22 to 33 reads a task.
 - **That the checks were most of the cost.** They were most of the requests, but the OSDs' time goes to writes.
+
+## An independent test
+
+A model that wrote none of this read it, and found [one stale read](bugs/ceph-slow-clock-hides-rollback.md).
+
+It also raced snapshots against four writers that synced each file: two busy, one slow and one mostly idle. One was paused for 2.5 s during a snapshot, and later until it was fenced.
+Meanwhile the volume grew, a snapshot was deleted, and Ceph's own commands took one and moved another to the trash under a clone. Each snapshot was sent on by `rbd export-diff`.
+
+| The image | Runs |
+|---|---|
+| As `format` makes it | One before that fix, and one after |
+| A clone, flattened in the middle of the run | One before |
+| Objects of 1 MiB | One before |
+| Objects of 8 MiB, in two stripes of 4 MiB | One before |
+
+In each, every snapshot still had its first checksum at the end, equalled its backup, and was clean by `fsck`. Each writer's last ten synced files were right on another node.
+
+The order of a commit was only read: just the writes of one step are joined, and the next step waits for them all. Full pools and fencing had only their existing tests. No setting names a namespace, so none was tried.

@@ -1555,3 +1555,9 @@ None of these was read independently.
 |---|---|
 | Three stories in `fosters`, and the two about fosters in `dead_controllers`, are deleted | [What they tested is gone](a-few-warm-hosts.md#why-they-went) |
 | The other two are in `large_farms`. They kill the node that hosts most logs, where they killed the foster | Their limits and checks are the same. The first asserts that this node hosts at least half. Not read independently |
+
+## With stamps that no clock sets
+
+| Change | Why |
+|---|---|
+| `a_stamp_outlasts_writes_and_no_write_hides_a_rollback` writes to its first object while it waits for a stamp there, where it slept | [A rolled-back object gets a stamp only from a write now](bugs/ceph-slow-clock-hides-rollback.md). The objects that it judges are others, and it gains two checks. Not read independently |

@@ -1,17 +1,18 @@
 //! Reads and writes that go straight to an image's objects. librbd can neither send several writes
 //! as one operation, nor say whether an object has been rolled back. Only [`Objects::review`] blocks.
 //!
-//! An object's [`Stamp`] is its time of modification. Ceph sets that at a rollback, as at any write by
-//! librbd, but keeps it through a write that is dated zero. Ours are, so they cannot cover a rollback up.
+//! An object's [`Stamp`] is its time of modification, if we drew that at random. Ceph sets the time at a
+//! rollback, as at any write by librbd, but keeps it through a write that is dated zero. Ours are dated
+//! zero or at random, so they cannot cover a rollback up.
 //! See journal/ceph-by-the-object.md.
 #![allow(unsafe_code)]
 
+use std::collections::BTreeSet;
 use std::ffi::{CString, c_int, c_void};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::ptr::null_mut;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use glockworks_disk::{Stamp, Stamped};
@@ -22,16 +23,17 @@ use crate::image::{Image, OBJECT_BITS};
 use crate::library::{Functions, Handle};
 use crate::pool::checked;
 
-/// A younger time is no stamp. It is in whole seconds, so a rollback might get the same one. And a
-/// rollback that has set it may have yet to reach the leases, by which readers recognise one.
-const SETTLED_AFTER: Duration = Duration::from_secs(30);
 /// A new object gets a random time before 2004, since a rollback may have deleted an earlier one.
+/// A later time is from some machine's clock, and is no stamp: a rollback could set it again.
 const BIRTHS: Range<time_t> = 1..1 << 30;
+const MOST_UNSTAMPED: usize = 1 << 12;
 
 pub struct Objects {
     image_id: String,
     /// Also held while a write takes the list of snapshots from its context.
     known: Mutex<Known>,
+    /// Objects that were read and had no stamp. The next write gives each a new time of birth.
+    unstamped: Mutex<BTreeSet<u64>>,
 }
 
 #[derive(Default)]
@@ -59,7 +61,7 @@ fn within_object(address: u64) -> u64 {
 
 impl Objects {
     pub fn new(image_id: String) -> Arc<Self> {
-        Arc::new(Self { image_id, known: Mutex::default() })
+        Arc::new(Self { image_id, known: Mutex::default(), unstamped: Mutex::default() })
     }
 
     pub fn name(&self, address: u64) -> String {
@@ -105,7 +107,7 @@ impl Objects {
 
     /// `then` runs on one of Ceph's threads, and must not wait for Ceph.
     pub fn read(
-        &self,
+        self: &Arc<Self>,
         image: &Image,
         range: Range<u64>,
         then: impl FnOnce(io::Result<Stamped>) + Send + 'static,
@@ -114,9 +116,10 @@ impl Objects {
         let (name, length) = (self.c_name(range.start), (range.end - range.start) as usize);
         let (mut buffer, mut modified) = (vec![0; length], Vec::<time_t>::from([0]));
         let (target, time) = (buffer.as_mut_ptr(), modified.as_mut_ptr());
+        let this = Arc::clone(self);
         let done = completion(library, move |outcome| {
             let stamp = match outcome {
-                Ok(()) => stamp(range.start, modified[0]),
+                Ok(()) => this.stamp(object_at(range.start), modified[0]),
                 Err(error) if error.kind() == ErrorKind::NotFound => None,
                 Err(error) => return then(Err(error)),
             };
@@ -145,6 +148,7 @@ impl Objects {
         then: impl FnOnce(io::Result<()>) + Send + 'static,
     ) {
         let (library, context) = (image.pool.library, image.pool.data_context(batch.is_guarded));
+        let lacks_stamp = self.unstamped.lock().remove(&object_at(batch.writes[0].0));
         let (this, writes) = (Arc::clone(self), Arc::new(batch.writes));
         let send = move |birth, done| {
             let fill = |operation| {
@@ -163,7 +167,7 @@ impl Objects {
             }
             outcome => then(outcome),
         });
-        send(None, done);
+        send(lacks_stamp.then(|| rand::random_range(BIRTHS)), done);
     }
 
     /// Ceph shortens an object whose end is zeroed, and never makes or lengthens one for it.
@@ -210,15 +214,21 @@ impl Objects {
         assert_eq!(code, 0, "librados reports every failure to the callback");
     }
 
+    fn stamp(&self, object: u64, modified: time_t) -> Option<Stamp> {
+        if BIRTHS.contains(&modified) {
+            return Some(Stamp { part: object, value: modified.unsigned_abs() });
+        }
+        let mut unstamped = self.unstamped.lock();
+        if unstamped.len() >= MOST_UNSTAMPED {
+            unstamped.clear();
+        }
+        unstamped.insert(object);
+        None
+    }
+
     fn c_name(&self, address: u64) -> CString {
         CString::new(self.name(address)).expect("the id came from C")
     }
-}
-
-fn stamp(address: u64, modified: time_t) -> Option<Stamp> {
-    let value = u64::try_from(modified).ok().filter(|&it| it > 0)?;
-    let age = (SystemTime::UNIX_EPOCH + Duration::from_secs(value)).elapsed().ok()?;
-    (age >= SETTLED_AFTER).then_some(Stamp { part: object_at(address), value })
 }
 
 /// For exactly one operation.

@@ -1,11 +1,8 @@
 //! What a handle on an image promises.
 
-use std::time::Duration;
-
 use futures::future::try_join_all;
 use glockworks_ceph::Snapshot;
 use glockworks_disk::{DiskError, Key, OnRot};
-use glockworks_runtime::sleep;
 
 use super::promises::{self, MIB, Site, filled, run};
 use super::{as_admin, ceph_alone, new_image};
@@ -95,7 +92,7 @@ fn a_stamp_outlasts_writes_and_no_write_hides_a_rollback() {
         // After a change of the image, requests go through librbd for a moment.
         let settle = async || {
             while read(0).await.stamp.is_none() {
-                sleep(Duration::from_millis(10)).await;
+                disk.write(0, filled(1, 512)).await.unwrap();
             }
         };
         let (kept, deleted) = (4 * MIB, 8 * MIB);
@@ -121,6 +118,15 @@ fn a_stamp_outlasts_writes_and_no_write_hides_a_rollback() {
             assert_eq!(found.bytes, filled(old, 512));
             assert_ne!(found.stamp, stamp);
         }
+
+        // A rollback from a machine whose clock is a minute slow could set this very time again.
+        let touch = "id=$(rbd info glockworks/$(rbd ls glockworks | grep test) | awk '/prefix/ { print $2 }'); \
+                     rados -p glockworks touch $id.0000000000000001 $(($(date +%s) - 60))";
+        as_admin(&farm, touch).succeeds();
+        assert_eq!(read(kept).await.stamp, None);
+        disk.write(kept, filled(4, 512)).await.unwrap();
+        let renewed = read(kept).await.stamp;
+        assert!(renewed.is_some() && renewed != first, "{first:?} {renewed:?}");
     });
 }
 
