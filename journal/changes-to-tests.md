@@ -1555,3 +1555,9 @@ None of these was read independently.
 |---|---|
 | Three stories in `fosters`, and the two about fosters in `dead_controllers`, are deleted | [What they tested is gone](a-few-warm-hosts.md#why-they-went) |
 | The other two are in `large_farms`. They kill the node that hosts most logs, where they killed the foster | Their limits and checks are the same. The first asserts that this node hosts at least half. Not read independently |
+
+## With a longer header in `cluster.toml`
+
+| Change | Why |
+|---|---|
+| `bad_input` expects a mistake in `tls` to be reported on line 9, not 8 | That is where the key now is. The check is as strict. Not read independently |

@@ -44,6 +44,8 @@ impl Arguments {
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
+    // It becomes a member, and one that is too starved to renew its lease is fenced.
+    crate::system::raise_priority();
     let config = arguments.config.load()?;
     let (before, after) = block_on(async {
         let wiring = Wiring::new(&config, None)?;

@@ -107,7 +107,7 @@ const CONFIGURATIONS: Table = &[
         "g init new --store-folder=~/big --store 127.0.0.1 --masters 127.0.0.1 --etcd 127.0.0.1",
         "not expanded",
     ),
-    ("edit tls yes; g status", "line 8"),
+    ("edit tls yes; g status", "line 9"),
     ("edit tls '\"é\"'; g status", "expected a boolean"),
     ("edit size 40; g status", "in quotes"),
     ("edit size '\"40,5 T\"'; g status", "such as 256M"),
