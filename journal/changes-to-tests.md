@@ -1555,3 +1555,5 @@ None of these was read independently.
 |---|---|
 | Three stories in `fosters`, and the two about fosters in `dead_controllers`, are deleted | [What they tested is gone](a-few-warm-hosts.md#why-they-went) |
 | The other two are in `large_farms`. They kill the node that hosts most logs, where they killed the foster | Their limits and checks are the same. The first asserts that this node hosts at least half. Not read independently |
+| `repair::use_everything` in the simulator takes the immutable flag away, as root, before it uses an inode | It failed at `decay` seed 4. Damage under a good checksum can set that flag, which is a legal state. The repair now clears one that lies beside meaningless bits, or on a type that cannot have it |
+| `unprivileged` gives `quota` its arguments | It tries every command |

@@ -154,7 +154,9 @@ impl Target {
                 "{path} is not in a volume that this release of Glockworks has mounted; give a path \
                  under a mount point"
             ),
-            Errno::EPERM => anyhow!("only root may change or list quotas, or see another user's"),
+            Errno::EPERM => anyhow!(
+                "only root may change or list quotas, or see another user's; run this as root"
+            ),
             Errno::ENOTDIR => anyhow!("{path} is not a directory; name the top of a tree"),
             Errno::ENOTEMPTY => anyhow!(
                 "users' quotas need the whole volume counted; remove those first, or lift the \

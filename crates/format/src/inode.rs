@@ -254,11 +254,17 @@ impl Inode {
     }
 
     pub(crate) fn has_stray_extras(&self) -> bool {
-        self.extras() & Self::UNUSED_EXTRAS != 0
+        // Nothing could take the flag away from any other type.
+        let may_be_immutable =
+            matches!(self.file_type(), Some(FileType::Regular | FileType::Directory));
+        self.extras() & Self::UNUSED_EXTRAS != 0 || self.is_immutable() && !may_be_immutable
     }
 
+    /// A flag beside bits that mean nothing is not believed either.
     pub(crate) fn clear_stray_extras(&mut self) {
-        self.set_extras(Self::UNUSED_EXTRAS, 0);
+        if self.has_stray_extras() {
+            self.set_extras(Self::UNUSED_EXTRAS | Self::IMMUTABLE, 0);
+        }
     }
 
     pub fn is_immutable(&self) -> bool {

@@ -153,6 +153,7 @@ fn the_commands_and_services_refuse(farm: &Farm) {
             "certify" => "me /var/tmp/me",
             "fence" | "revoke" => "node-0",
             "snapshot" => "create mine",
+            "quota" => "set mnt/1",
             "drain" => "master-0",
             "bench" => "locks",
             "gateway" => "smb --name mine --clients 127.0.0.1",

@@ -11,7 +11,9 @@ use glockworks_format::{
     BLOCK_BYTES, BlockKind, Geometry, GroupMap, Header, Inode, Place, Repair, fsck, read_geometry,
     seal,
 };
-use glockworks_fs::interface::{Error, InodeId, WriteAt};
+use glockworks_fs::Filesystem;
+use glockworks_fs::access::Credentials;
+use glockworks_fs::interface::{Error, InodeId, Operations, WriteAt};
 use libc::{S_IFDIR, S_IFLNK, S_IFREG};
 
 use super::call::{Answer, Call, Data, Name};
@@ -87,7 +89,15 @@ pub(super) async fn repair(disk: &MemoryDisk) -> bool {
     loses
 }
 
+/// Damage under a good checksum can set the immutable flag, as it can any mode, and no repair can tell.
+async fn thaw(mount: &Mount, inode: InodeId) -> Outcome<()> {
+    let thaw =
+        async move |files: &Filesystem| files.set_immutable(Credentials::ROOT, inode, false).await;
+    mount.beneath_kernel(thaw).await.map_err(Failure::Refused)
+}
+
 pub(super) async fn use_everything(mount: &Rc<Mount>, directory: InodeId) -> Outcome<()> {
+    thaw(mount, directory).await?;
     for (name, (inode, file_type)) in mount.must(Call::List(directory)).await?.listing().entries {
         mount.call(Call::Lookup(Name::new(directory, name))).await?;
         mount.call(Call::ListExtended(inode)).await?;
@@ -99,6 +109,7 @@ pub(super) async fn use_everything(mount: &Rc<Mount>, directory: InodeId) -> Out
                 Err(Failure::Refused(Error::DamagedData { .. })) => {}
                 read => drop(read?),
             }
+            thaw(mount, inode).await?;
             mount.call(Call::Truncate(inode, 0)).await?;
             // The volume may be full.
             _ = mount.call(Call::Write(inode, WriteAt::End, Data(vec![1; 5000].into()))).await;
