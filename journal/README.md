@@ -883,6 +883,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Damage that a SAN did not report was believed](bugs/silent-damage-is-believed.md)
 - [A free lock gives `EINTR` while its master is silent](bugs/silent-master-gives-eintr.md)
 - [A silent path slowed every fencing](bugs/silent-path-delays-fencing.md)
+- [A failed node's proof came 20 s late](bugs/sleeper-holds-up-proof.md)
 - [A slow data connection, a slow path and a slightly slow master were all kept](bugs/slow-data-connection-is-kept.md)
 - [On a slow disk, what a dead node deleted is not freed](bugs/slow-discards-keep-a-left-nodes-space.md)
 - [A rename, write or truncate outlasted 30 s on a slow disk](bugs/slow-disk-outlasts-deadline.md)
@@ -931,6 +932,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A `status` that is stalled blames a sound cluster](bugs/stalled-status-blames-cluster.md)
 - [On a device that only an agent fences, a format or a repair that had stood still wrote late](bugs/stalled-tool-cannot-be-fenced.md)
 - [A master that started on an empty etcd got every node fenced](bugs/starting-master-begins-an-era.md)
+- [On a crowded machine, `grow` was fenced](bugs/starved-grow-is-fenced.md)
 - [A starved reader made other nodes' appends fail](bugs/starved-reader-fails-appends.md)
 - [A starved reader saw zeros in place of an append](bugs/starved-reader-sees-zeros.md): a reader that was starved for 3 s saw zeros in place of an append
 - [A starved thread that was handed a directory's lock went unnoticed](bugs/starved-thread-is-handed-a-directory.md)
