@@ -125,6 +125,8 @@ impl Hosts {
         let commits = Vec::from_iter(appended.iter().map(commit_for));
         if commits.contains(&commit) {
             deferred.gathering.note_wait(commit, storage);
+            // Before level 16 a reader that opens during the wait is given the old size, and must be told afterwards.
+            may_be_early &= self.sizes.tells_first();
         }
         // Every other answer waits, an error too. So does a layout whose size the watchers are to be told.
         let is_borne = outcome.as_ref().is_ok_and(Answer::is_borne_by_the_disk);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use glockworks_cluster::{StoreError, StoreFuture, ViewStore};
+use glockworks_cluster::{StoreError, StoreFuture, View, ViewStore};
 use glockworks_runtime::timeout;
 
 use super::links::{Host, Links};
@@ -20,12 +20,14 @@ pub struct SharedViewStore {
     value: RefCell<Option<Bytes>>,
     backups: RefCell<Vec<Bytes>>,
     outages: Cell<u32>,
+    /// If set, the first view gets this level of the protocol, as if an earlier release had made it.
+    pub first_level: Cell<Option<u16>>,
 }
 
 impl SharedViewStore {
     pub fn new(links: Rc<Links>) -> Rc<Self> {
-        let (value, backups, outages) = Default::default();
-        Rc::new(Self { links, value, backups, outages })
+        let (value, backups, outages, first_level) = Default::default();
+        Rc::new(Self { links, value, backups, outages, first_level })
     }
 
     pub fn connect(self: &Rc<Self>, host: Host, process: ProcessId) -> Rc<dyn ViewStore> {
@@ -92,6 +94,12 @@ impl Client {
     }
 }
 
+fn at_level(value: &[u8], level: u16) -> Bytes {
+    let (encoding, mut view): (u8, View) = postcard::from_bytes(value).expect("it is a view");
+    view.level = level;
+    postcard::to_stdvec(&(encoding, view)).expect("a view can always be encoded").into()
+}
+
 fn length(value: &Option<Bytes>) -> u64 {
     value.as_ref().map_or(0, |bytes| bytes.len() as u64)
 }
@@ -107,6 +115,9 @@ impl ViewStore for Client {
 
     fn swap(&self, expected: Option<Bytes>, value: Bytes) -> StoreFuture<bool> {
         self.call(move |store| {
+            if let Some(level) = store.first_level.take() {
+                store.value.replace(Some(at_level(&value, level)));
+            }
             let matches = *store.value.borrow() == expected;
             let mut traffic = store.links.traffic.borrow_mut();
             traffic.views += u64::from(matches);

@@ -169,6 +169,13 @@ impl Simulation {
         simulation
     }
 
+    pub async fn start_at_level(upper: Upper, shape: Shape, level: u16) -> Rc<Self> {
+        let simulation = Self::prepare(upper, shape).await;
+        simulation.farm.view_store.first_level.set(Some(level));
+        simulation.boot().await;
+        simulation
+    }
+
     pub async fn start_with_agent(upper: Upper, shape: Shape, watchdog: Duration) -> Rc<Self> {
         let simulation = Self::prepare(upper, shape).await;
         simulation.farm.install_power_switch();

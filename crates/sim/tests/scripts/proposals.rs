@@ -2,16 +2,18 @@
 
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::{join, join3};
 use glockworks_cluster::{Kind, LockId};
 use glockworks_runtime::timeout;
 use glockworks_sim::devices::Host;
 use glockworks_sim::files::races::{Actor, Stage};
+use glockworks_sim::files::{Simulation, Upper};
 use glockworks_sim::kernel::{Answer, Call, Temper};
-use glockworks_sim::world::world;
+use glockworks_sim::world::{self, Detail, world};
 use libc::{O_APPEND, O_CREAT, O_RDONLY, O_WRONLY};
 
 use crate::followers::{open, play};
+use crate::stage::ROOMY;
 
 const WORD: u64 = 8;
 const MOMENT: Duration = Duration::from_millis(200);
@@ -146,4 +148,47 @@ fn an_append_that_could_not_be_told_to_every_reader_is_never_seen() {
         }
         log.close(&[starved, told]).await;
     });
+}
+
+/// The next append relieves it, so it is not the last of a race, who would tell everybody.
+#[test]
+fn a_reader_that_opens_during_an_appends_commit_can_send_it_at_either_level() {
+    for (seed, level) in (0..8).zip([15, 16].into_iter().cycle()) {
+        let replay = format!("run this test again; it failed with seed {seed} at level {level}");
+        world::run(seed, replay, Detail::OnFailure, async move {
+            let simulation = Simulation::start_at_level(Upper::RealMount, ROOMY, level).await;
+            let stage = &Stage::new(&simulation, String::new());
+            assert_eq!(stage.mount(0).life.member().unwrap().view().level, level);
+            let mut log = Log::hot(stage).await.unwrap();
+            let [host, other, late] = log.nodes;
+            for reader in &log.readers {
+                stage.call(reader, Call::Close).await.unwrap();
+            }
+            for node in [late, other, host, other, host] {
+                world().sleep(MOMENT).await;
+                log.append(node).await;
+            }
+            let write = |node: usize, word| stage.call(&log.writers[node], Call::Write(0, word));
+            let open = Call::Open("/log".into(), O_RDONLY, 0);
+            simulation.farm.disk.stall();
+            let first = async {
+                write(host, log.end).await.unwrap();
+                assert_eq!(log.read(late, Call::Send(log.end)).await, Answer::Number(log.end));
+            };
+            let next = async {
+                world().sleep(MOMENT / 10).await;
+                log.read(late, open).await;
+                write(other, log.end + WORD).await.unwrap();
+            };
+            let resume = async {
+                world().sleep(MOMENT / 2).await;
+                simulation.farm.disk.resume();
+            };
+            join3(first, next, resume).await;
+            for actor in log.writers.iter().chain([&log.readers[late]]) {
+                stage.call(actor, Call::Close).await.unwrap();
+            }
+            simulation.stop().await;
+        });
+    }
 }
