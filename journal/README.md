@@ -45,7 +45,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Testing the two stages](testing-the-two-stages.md): what a model that had not written them tried on the stages, the watchdog and long timeouts
 - [What a backlog costs](what-a-backlog-costs.md): kills at the peak; a late task costs no more; one new host for all of a stalled one's callers
 - [Grading a node by what it costs others](what-a-node-costs-others.md): nodes that keep pausing or are far away lose their hosting, and are fenced only for their toll
-- [What one failure costs](what-one-failure-costs.md)
+- [What one failure costs](what-one-failure-costs.md): the longest call on a healthy node for each kind of failure, against its aim
 - [When etcd, or the disk, comes back from the past](when-etcd-forgets.md)
 - [Who writes the view, and how it spreads](who-writes-the-view.md)
 
@@ -53,6 +53,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A commit in one request](a-commit-in-one-request.md)
 - [A disk on Ceph](a-disk-on-ceph.md): a replicated disk that we do not write
 - [A store that fills](a-store-that-fills.md)
+- [Ceph by the object](ceph-by-the-object.md): a check for rollbacks inside each read, and one write for each object
 - [Checksums in the block store](checksums-in-the-store.md)
 - [Fencing on a real SAN](fencing-on-a-san.md): a SAN has no store
 - [Hiding the store's restarts, and refusing one that went back in time](hiding-store-restarts.md)
@@ -210,6 +211,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Waiting only for a page's own writes](waiting-only-for-a-pages-own-writes.md): a tile's tail on a slow disk
 - [What a tile and the textures cost](what-a-tile-costs.md): every event of a tile and of a task's texture reads, and six changes that gained little
 - [What an append costs](what-an-append-costs.md): the calls, notices and commits of the main job's two appends, and why a node cannot batch its appends
+- [What is left to gain in reading](what-is-left-in-reading.md): why there is still no lock for a run of inodes, no thinner open and no smaller read-ahead; a walk's listings; two cures for a cold start that gained nothing
 - [What limits a busy host](what-limits-a-busy-host.md): `append` and `hotdir` at full size
 - [What retaining pages costs, and why it stays](what-retaining-pages-costs.md)
 - [What the cures cost](what-the-cures-cost.md)
@@ -708,6 +710,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`up` never mounts again after its container is replaced](bugs/new-container-waits-for-proof.md)
 - [Once etcd has lost its data, a frozen machine that is not listed keeps its power, and reads old data](bugs/new-era-spares-unclean-machine.md)
 - [Once etcd has lost its data, a machine's second mount vouches for a first that reads old data](bugs/new-era-trusts-second-mount.md)
+- [A volume that had just been mounted was too busy to unmount](bugs/new-mount-is-busy.md)
 - [A new mount kills the holders of locks that were never lost](bugs/new-mount-kills-live-holders.md)
 - [A new mount reported the loss of a healthy node's changes](bugs/new-mount-raises-false-alarm.md)
 - [A new program's first call lasted 40 s, on a machine with several nodes](bugs/new-program-is-overtaken.md)
