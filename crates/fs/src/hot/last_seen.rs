@@ -82,6 +82,10 @@ impl LastSeen {
         }
     }
 
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        self.greatest_heard_of() > self.expected_size()
+    }
+
     /// A doubt costs only time: the kernel's size is then compared with a new description.
     pub(crate) fn doubt(&self, size: u64) {
         if size > self.size.get() {

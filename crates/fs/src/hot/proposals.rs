@@ -15,6 +15,7 @@ use glockworks_cluster::Mode;
 use glockworks_runtime::{now, sleep};
 
 use super::{Hosts, Site};
+use crate::coherence::InodeState;
 use crate::interface::{Error, InodeId};
 use crate::peers::watchers::{Watchers, Whom};
 use crate::setback::Attempt;
@@ -66,6 +67,18 @@ impl Drop for Proposal {
 }
 
 impl Hosts {
+    /// For an open. Nobody takes a dead host's size back from a node that did not have the file open.
+    pub(crate) async fn was_told_a_false_size(
+        self: &Rc<Self>,
+        state: &InodeState,
+    ) -> Attempt<bool> {
+        let Some(deferred) = state.deferred().filter(|it| it.last_seen.is_in_doubt()) else {
+            return Ok(false);
+        };
+        Box::pin(self.describe(state)).await?;
+        Ok(deferred.last_seen.is_in_doubt())
+    }
+
     async fn take_size_back(
         self: &Rc<Self>,
         inode: InodeId,

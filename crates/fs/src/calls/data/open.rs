@@ -57,7 +57,12 @@ impl Data {
         inode: InodeId,
         wanted: Rights,
     ) -> Attempt<Opened> {
-        let held = self.locks.lock(inode, Mode::Shared).await?;
+        let mut held = self.locks.lock(inode, Mode::Shared).await?;
+        if self.hosts.was_told_a_false_size(&held).await? {
+            // The kernel would be given that size, which is forgotten only with the deferral.
+            drop(held);
+            held = Box::pin(self.locks.lock_exactly(inode, Mode::Shared)).await?;
+        }
         let (size, due) = match held.deferred() {
             Some(_) if self.locks.upper.is_watching(inode) => {
                 (self.hosts.start_watching(&held).await?, None)
