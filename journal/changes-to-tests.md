@@ -1555,3 +1555,16 @@ None of these was read independently.
 |---|---|
 | Three stories in `fosters`, and the two about fosters in `dead_controllers`, are deleted | [What they tested is gone](a-few-warm-hosts.md#why-they-went) |
 | The other two are in `large_farms`. They kill the node that hosts most logs, where they killed the foster | Their limits and checks are the same. The first asserts that this node hosts at least half. Not read independently |
+
+## The independent reading of the last changes to logs and fosters
+
+This is a model's reading. It had written none of these changes.
+
+| Test | Verdict |
+|---|---|
+| `failed-append-reaches-sendfile-late` | Stricter. It shows its bug on 04b9ae2b, and not now |
+| `crashed-host-leaves-old-end` | As strict, for level 16. A commit that is made before its telling, which was its case, now happens only at level 15, where `followed_logs` meets it only by chance |
+| `tails::checks`, and the search of spans' locks | As strict. The first has no append that is recorded and still waits for its commit, which only a story covers |
+| The five deleted stories of fosters | Each needed a foster |
+| `large_farms::a_hosts_death_loses_no_line_and_costs_many_logs_little_more_than_one` | It was weaker, since the dead node had to host only half of the logs that are timed. It now hosts them all again, within the same limit |
+| `large_farms::under_any_faults_no_line_of_logs_that_keep_turning_hot_is_lost_or_moves` | Its checks are the same. The first victim hosts the most logs, where the foster hosted all that were hot |

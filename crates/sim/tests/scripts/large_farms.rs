@@ -42,10 +42,12 @@ fn a_hosts_death_loses_no_line_and_costs_many_logs_little_more_than_one() {
         tell_once(FARM, async move |simulation, _| {
             let mut users =
                 join_all(simulation.farm.nodes().map(|it| Node::on(simulation, it))).await;
-            let files = hot_files([&users[0], &users[1]], logs).await;
+            let mut files = hot_files([&users[0], &users[1]], 2 * logs).await;
             let hosted = |node: &Node| files.iter().filter(|&&file| hosts(node, file)).count();
             let busiest = users.remove(usize::from(hosted(&users[1]) > hosted(&users[0])));
-            assert!(2 * hosted(&busiest) >= logs);
+            files.retain(|&file| hosts(&busiest, file));
+            files.truncate(logs);
+            assert_eq!(files.len(), logs);
             let host = busiest.host;
             let append_to_all = async |value| {
                 let append = async |(file, user): (&InodeId, &Node)| {
