@@ -1549,6 +1549,8 @@ None of these was read independently.
 |---|---|
 | `bad_input`, `snapshots` and `typed-configuration-is-refused` write another cluster's id with all 32 digits | A shorter one is now refused as mistyped, which `bad_input` also checks. Their verdicts are the same |
 | The real tests of quotas allow a block or two less than a round size, and `ENOSPC` from `msync` | They were first written before files had checksums, whose blocks count, and before the record of losses |
+| `repair::use_everything` in the simulator takes the immutable flag away, as root, before it uses an inode | It failed at `decay` seed 4. Damage under a good checksum can set that flag, which is a legal state. The repair now clears one that lies beside meaningless bits, or on a type that cannot have it |
+| `unprivileged` gives `quota` its arguments | It tries every command |
 ## With the end of fosters
 
 | Change | Why |
@@ -1568,3 +1570,8 @@ This is a model's reading. It had written none of these changes.
 | The five deleted stories of fosters | Each needed a foster |
 | `large_farms::a_hosts_death_loses_no_line_and_costs_many_logs_little_more_than_one` | It was weaker, since the dead node had to host only half of the logs that are timed. It now hosts them all again, within the same limit |
 | `large_farms::under_any_faults_no_line_of_logs_that_keep_turning_hot_is_lost_or_moves` | Its checks are the same. The first victim hosts the most logs, where the foster hosted all that were hot |
+## With a longer header in `cluster.toml`
+
+| Change | Why |
+|---|---|
+| `bad_input` expects a mistake in `tls` to be reported on line 9, not 8 | That is where the key now is. The check is as strict. Not read independently |
