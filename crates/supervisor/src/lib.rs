@@ -80,7 +80,7 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 /// A daemon that knows that it is fenced kills the holders itself, unless it freezes first.
 const DAEMONS_TURN: Duration = Duration::from_secs(15);
 /// On a hard mount, for programs that a signal has ended while their calls are held.
-const RELEASE_INTERVAL: Duration = Duration::from_millis(250);
+pub const RELEASE_INTERVAL: Duration = Duration::from_millis(250);
 const NAME: &str = "glock-supervise";
 
 /// A thread that starts a process. It waits for as long as a user holds the lock of `/proc`, so no

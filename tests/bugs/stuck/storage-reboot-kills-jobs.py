@@ -2,16 +2,8 @@
 """The store is killed, and is away for 40 s, or for $OUTAGE. Every job that needs it dies with `EIO` after 25 s.
 Right: on a hard mount its calls wait, it keeps its lock, and a signal can end it meanwhile. The third node is soft, still fails in time, and is then killed.
 On the second node the masters do not bridge the lease, so there the supervisor holds the calls."""
-from tools import *
+from hard_mounts import *
 OUTAGE, HARD = int(os.environ.get("OUTAGE", 40)), [0, 1]
-
-
-def remount_hard(node, timing):
-    config = f"{DIR}/hard-{node}.toml"
-    with open(config, "w") as file: file.write(open(DIR + "/cluster.toml").read().replace("[timing]", "[timing]\n" + timing))
-    os.chmod(config, 0o644), stop(f"node-{node}")
-    subprocess.Popen([BIN, "mount", M[node], "--hard", "--name", f"hard-{node}", "--config", config], stderr=open(f"{DIR}/log/hard-{node}", "w"))
-    until(lambda: os.path.ismount(M[node]))
 
 
 def render(node, steps, is_over):
@@ -30,11 +22,6 @@ def sync_for_ever(node, name):
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     file = os.open(f"{M[node]}/{name}-{node}", os.O_CREAT | os.O_WRONLY)
     while True: os.pwrite(file, b"x", 0), os.fsync(file), time.sleep(0.1)
-
-
-def ending_of(child):
-    found = os.waitid(os.P_PID, child, os.WEXITED | os.WNOHANG | os.WNOWAIT)
-    return found and found.si_status
 
 
 def main():

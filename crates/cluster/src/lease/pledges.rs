@@ -7,8 +7,10 @@ use glockworks_lock::Incarnation;
 use glockworks_runtime::Instant;
 use serde::{Deserialize, Serialize};
 
+use super::Bridge;
 use crate::Era;
 use crate::fencing::lease_end;
+use crate::timing::LONGEST_DISK_OUTAGE;
 
 /// Members whose keys have been preempted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -23,6 +25,13 @@ pub struct Revocation {
     pub lease: Duration,
     /// Of their bridges. After that long, the master may forget this.
     pub limit: Duration,
+}
+
+impl Revocation {
+    /// With no record of their bridge, it may be a hard mount's, whatever the fencer's own is.
+    pub fn of(whom: Revoked, lease: Duration, bridge: Option<&Bridge>) -> Self {
+        Self { whom, lease, limit: bridge.map_or(LONGEST_DISK_OUTAGE, |it| it.limit) }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -70,5 +79,21 @@ impl Pledges {
     pub fn forget_what_is_over(&mut self, now: Instant) {
         self.vouched_until.retain(|_, until| *until > now);
         self.refused_until.retain(|_, until| *until > now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::timing::LEASE;
+
+    #[test]
+    fn a_member_whose_record_is_lost_is_refused_for_the_longest_bridge() {
+        let (member, mut pledges) = (Incarnation(7), Pledges::new(Instant::ORIGIN));
+        let revocation = Revocation::of(Revoked::Member(member), LEASE, None);
+        let _left = pledges.revoke(revocation, Instant::ORIGIN);
+        let late = Instant::ORIGIN + (LONGEST_DISK_OUTAGE - LEASE);
+        pledges.forget_what_is_over(late);
+        assert!(!pledges.vouch(member, LEASE, late));
     }
 }

@@ -66,7 +66,7 @@ impl Standing {
         (last_renewal, lease): (Instant, Duration),
     ) {
         let limit = bridge.map_or(self.life.timing.disk_outage, |bridge| bridge.limit);
-        let outwait = |address| self.outwait_voucher(address, Revocation { whom, lease, limit });
+        let outwait = |address| self.outwait_voucher(address, Revocation::of(whom, lease, bridge));
         let revoked = async {
             if let Some(Bridge { vouchers, .. }) = bridge {
                 let mut each: FuturesUnordered<_> = vouchers.iter().copied().map(outwait).collect();

@@ -16,7 +16,7 @@ use nix::errno::Errno;
 use nix::sys::fanotify::{
     EventFFlags, Fanotify, FanotifyResponse, InitFlags, MarkFlags, MaskFlags, Response,
 };
-use nix::unistd::gettid;
+use nix::unistd::{getpid, gettid};
 use rustix::fs::OFlags;
 use rustix::mount::{OpenTreeFlags, open_tree};
 
@@ -36,7 +36,7 @@ struct Door {
     opened: Receiver<io::Result<OwnedFd>>,
 }
 
-/// A file on a mount that no program can reach, so that no program's open waits for the doorman.
+/// A file on a mount that has no mount point, so that no program's open waits for the doorman.
 pub struct Secluded(OwnedFd);
 
 /// The worker on whose behalf this thread asks, which for all but the doorman is itself.
@@ -128,7 +128,10 @@ fn serve(group: &Fanotify, opened: &Sender<io::Result<OwnedFd>>) {
     loop {
         for event in group.read_events().unwrap_or_default() {
             let Some(file) = event.fd() else { continue };
-            opened.send(file.try_clone_to_owned()).expect("the door is never dropped");
+            // Root can reach the mount through `/proc`. The next worker would take that file for its own.
+            if event.pid() == getpid().as_raw() {
+                opened.send(file.try_clone_to_owned()).expect("the door is never dropped");
+            }
             let _its_worker_was_killed =
                 group.write_response(FanotifyResponse::new(file, Response::FAN_DENY));
         }

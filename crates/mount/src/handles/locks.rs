@@ -17,7 +17,7 @@ use glockworks_cluster::records::{
 };
 use glockworks_fs::interface::{Deadline, InodeId, Operations, Side};
 use glockworks_fuse::abi::{self, FileLock, LockIn, opcode};
-use glockworks_machine::linux::killer::has_been_killed;
+use glockworks_machine::linux::killer::{has_been_killed, is_ending_by_signal};
 use glockworks_machine::linux::stakes::ticks;
 use glockworks_machine::linux::tags::Lead;
 use glockworks_runtime::{sleep, timeout};
@@ -297,7 +297,7 @@ impl<F: Operations> OpenFiles<F> {
         request: LockIn,
     ) -> Outcome<Granted> {
         let (unique, (signal, signalled)) = (call.request.header.unique, oneshot::channel());
-        self.lock_waiters.borrow_mut().insert(unique, signal);
+        self.lock_waiters.borrow_mut().insert(unique, (call.thread(), signal));
         let Wanted { target, owner, .. } = self.wanted(call, request);
         let signalled =
             async { signalled.await.map(|()| self.records.is_queuing(target, owner.id)) };
@@ -371,7 +371,17 @@ impl<F: Operations> OpenFiles<F> {
     /// A signal has come for the caller of that request. Only a wait for a lock gives way to it:
     /// every other call has a deadline, and programs do not expect files to fail with `EINTR`.
     pub(crate) fn interrupt(&self, unique: u64) {
-        if let Some(signal) = self.lock_waiters.borrow_mut().remove(&unique) {
+        if let Some((_, signal)) = self.lock_waiters.borrow_mut().remove(&unique) {
+            let _may_have_ended = signal.send(());
+        }
+    }
+
+    /// While the supervisor covers, it is the one that hears of signals.
+    pub(crate) fn interrupt_the_dying(&self) {
+        let is_dying = |thread| {
+            self.gateway.machine.glance(thread, "status").is_ok_and(|it| is_ending_by_signal(&it))
+        };
+        for (_, (_, signal)) in self.lock_waiters.borrow_mut().extract_if(|_, it| is_dying(it.0)) {
             let _may_have_ended = signal.send(());
         }
     }

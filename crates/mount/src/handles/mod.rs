@@ -65,8 +65,9 @@ pub struct OpenFiles<F> {
     /// Takes things back from the kernel, as the file system would.
     pub upper: Rc<dyn UpperCache>,
     records: RecordLocks,
-    /// By request. Sending tells the wait of a signal, and dropping the sender just ends it.
-    lock_waiters: RefCell<FxHashMap<u64, oneshot::Sender<()>>>,
+    /// By request, with its thread. Sending tells the wait of a signal, and dropping the sender just
+    /// ends it.
+    lock_waiters: RefCell<FxHashMap<u64, (u32, oneshot::Sender<()>)>>,
     lock_calls: Cell<usize>,
     killing_mappers: Mutex<()>,
     /// When the log last said that SQLite's WAL mode was refused.
