@@ -1529,7 +1529,7 @@ This is a model's reading, up to 57dd9180. It had written none of these. It ran 
 
 | Change | Why |
 |---|---|
-| `settings_that_do_not_fit_together_are_refused_by_name` refuses a `disk_outage` of 901, where it was 601 | [The limit is now 900](waiting-for-the-disk.md). It was not read independently |
+| `settings_that_do_not_fit_together_are_refused_by_name` refuses a `disk_outage` of 901, where it was 601 | [The limit is now 900](waiting-for-the-disk.md). It was [read independently](checking-hard-mounts-and-the-last-verdicts.md) |
 | `a_line_in_fstab_mounts…` also gives `hard` to one mount | It only adds |
 | P13 and P45 have an exception for a hard mount | That is what the option is for. The default is unchanged |
 

@@ -34,7 +34,7 @@ A node that can get no fanotify group opens the file as before, since a recall m
 
 ## What is left
 
-Every open breaks a write lease, and so does this one. Leases are granted only if `allow_file_leases` is set, and [are listed](lease-two-holders.md).
+Every open breaks a write lease, and so does this one. Leases are granted only if `allow_file_leases` is set, and [this is listed](syncfs-breaks-write-lease.md).
 
 ## The tests
 

@@ -34,7 +34,7 @@ Checked against Linux 6.12.
 2. Each kernel has a size of its own, and no message changes two at one instant.
 3. So between the first kernel's change and the last one's, a program can ask the first and then the last, and get the new size and then the old.
 
-That covers a write which is under way, and one that [fails after some kernels have been told](failed-append-reaches-sendfile-late.md): the same messages are needed to take the size back, and until then that kernel also counts an append's position from it.
+That covers a write which is under way, and one that [fails after some kernels have been told](failed-append-reaches-sendfile-late.md): the same messages are needed to take the size back. An append's position is [another matter](position-counts-failed-append.md).
 It does not cover the lag of a node that only appends, after one of several racing appends has returned.
 That one is a choice: to end it, every append would have to wait for every appender's kernel, which [the main job's log cannot afford](../appenders-and-the-last-of-a-race.md). Such a handle cannot read the bytes that it counts.
 

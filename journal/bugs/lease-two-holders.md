@@ -1,7 +1,7 @@
 +++
 status = "limit"
 class = "two-holders"
-issue = "**A lease (`F_SETLEASE`) can have a holder on each node** if `allow_file_leases` is set, as `up` sets it, or if leases are turned on after the mount. The node can also break a write lease on a file that is mapped writable: at a `syncfs`, and before Linux 6.16 at any fault. Set `fs.leases-enable = 0`."
+issue = "**A lease (`F_SETLEASE`) can have a holder on each node** if `allow_file_leases` is set, as `up` sets it, or if leases are turned on after the mount. Set `fs.leases-enable = 0`."
 races = ["lease-two-holders"]
 +++
 

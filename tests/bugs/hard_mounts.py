@@ -6,8 +6,9 @@ def remount_hard(node, timing):
     config = f"{DIR}/hard-{node}.toml"
     with open(config, "w") as file: file.write(open(DIR + "/cluster.toml").read().replace("[timing]", "[timing]\n" + timing))
     os.chmod(config, 0o644), stop(f"node-{node}")
-    subprocess.Popen([BIN, "mount", M[node], "--hard", "--name", f"hard-{node}", "--config", config], stderr=open(f"{DIR}/log/hard-{node}", "w"))
+    daemon = subprocess.Popen([BIN, "mount", M[node], "--hard", "--name", f"hard-{node}", "--config", config], stderr=open(f"{DIR}/log/hard-{node}", "w"))
     until(lambda: os.path.ismount(M[node]))
+    return daemon.pid
 
 
 def ending_of(child):
