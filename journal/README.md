@@ -227,6 +227,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Bugs found by the audit](bugs-found-by-the-audit.md)
 - [Bugs found by the simulator](bugs-found-by-the-simulator.md)
 - [Changes to tests, checked by someone else](changes-to-tests.md): a closed record
+- [Checking hard mounts and the last verdicts](checking-hard-mounts-and-the-last-verdicts.md): an independent check of hard mounts, three bugs' endings, two additions to limits, our TLS records and the store's long writes
 - [Checking spans and zones](checking-spans-and-zones.md)
 - [Checking the lock machines](checking-the-lock-machines.md)
 - [Checking the SAN from outside](checking-the-san-from-outside.md)
@@ -284,6 +285,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`getcwd` can give an old path just after another node's rename](bugs/getcwd-lags-behind-rename.md)
 - [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
+- [An append's position counts a failed append](bugs/position-counts-failed-append.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
 
@@ -308,6 +310,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A hung daemon delays its supervisor's proof](bugs/hung-daemon-delays-proof.md)
 - [Directories that the kernel will not drop take a node past its memory budget](bugs/kept-directories-outgrow-memory-budget.md)
 - [Programs cannot be killed](bugs/killed-node-leaves-unkillable-programs.md)
+- [On a hard mount, a killed program waits for a frozen daemon](bugs/killed-program-awaits-frozen-daemon.md)
 - [A large `fallocate` outlasts 30 s, and holds up its node's writes to the file](bugs/large-fallocate-outlasts-deadline.md)
 - [A late backup of etcd gets every node fenced, and the disk refused](bugs/late-etcd-backup-stops-farm.md)
 - [A node that unmounts during a replay is fenced](bugs/leaving-fencer-is-fenced.md)
@@ -403,6 +406,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [SQLite's WAL mode is refused to a second node](bugs/sqlite-wal-is-refused.md)
 - [A mapper was killed though its last store survived](bugs/surviving-stores-kill-mapper.md)
 - [`msync` gives `EIO` though nothing is lost](bugs/suspect-flood-fails-sync.md)
+- [The daemon's own open breaks a write lease](bugs/syncfs-breaks-write-lease.md)
 - [The trial passes on a machine that forbids `ptrace`](bugs/trial-passes-without-ptrace.md)
 - [The handle of a file that a crash undid can give `EIO` for `ESTALE`](bugs/undone-files-handle-gives-eio.md)
 - [The simulator has seen refusals that no order of calls explains](bugs/unexplained-refusals.md)
@@ -621,6 +625,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Jobs could start before the mount, and outlast it](bugs/jobs-start-before-mount.md)
 - [A replay failed if a journal's records ran on for more than a lap](bugs/journal-under-old-header.md)
 - [A key with no member was never preempted](bugs/key-outlives-its-node.md)
+- [On a hard mount, a killed wait for a lock lasted until the disk was back](bugs/killed-lock-waiter-awaits-disk.md)
 - [Mappings and `sendfile` show old data for good, and `fstat` can give an old size](bugs/killed-node-stale-mapping.md)
 - [A repair that was killed left the store read-only to NBD tools, with no word of why](bugs/killed-repair-blocks-restore.md)
 - [An upgrade that was killed while it made the copy's folder could not be run again](bugs/killed-upgrade-cannot-start-again.md)
@@ -687,6 +692,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One user's idle lost lock stalled another user's server](bugs/lost-lock-stalls-busy-server.md)
 - [One user's lock on an inherited descriptor stopped all users' jobs](bugs/lost-lock-stops-launchers-jobs.md)
 - [A lock's new holder was taken for the old one](bugs/lost-lock-stops-new-holder.md)
+- [A master could vouch again for a fenced hard mount](bugs/lost-record-shortens-revocation.md)
 - [A program with thousands of locks stalled its node](bugs/many-locks-stall-their-node.md)
 - [Somebody with a range of user numbers could deny everybody record locks](bugs/many-user-numbers-deny-locks.md)
 - [On a full volume a mapped hole cannot be read](bugs/mapped-hole-cannot-be-read.md)
@@ -957,6 +963,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A stranger with many addresses could displace a member's handshake](bugs/stranger-displaces-handshake.md)
 - [A stranger could fill the log](bugs/stranger-fills-log.md)
 - [A stranger could take every descriptor](bugs/stranger-takes-descriptors.md)
+- [After root's open under `/proc`, the daemon opened the wrong files](bugs/stray-open-swaps-daemons-files.md)
 - [A node that is out of descriptors is fenced when a stream begins](bugs/stream-without-descriptors-fences-node.md)
 - [A master without etcd could not have a stuck holder fenced](bugs/stuck-holder-without-etcd.md)
 - [A user who blocked its own list of mappings stopped all of another user's changes](bugs/stuck-maps-stop-others-writes.md)
