@@ -33,7 +33,8 @@ Eight more programs were killed late in the outage: in `msync`, `fsync`, `syncfs
 | Stopped for 50 s | 8 s | | The one in `flock` |
 | Killed for 50 s | 8 s | A hard node freezes | The same |
 | Killed for 45 s | 900 s | A master and a hard node are killed | The same |
-LONG
+| Killed for 915 s | 900 s | A hard node is killed | The same |
+
 No run had a stale read, two holders or a lost write, and no call failed on a hard mount that was neither killed nor frozen. The soft mount's calls failed after 25 or 26 s, as before.
 
 [The wait in `flock`](bugs/killed-lock-waiter-awaits-disk.md) is fixed, and so is [a gap found by reading](bugs/lost-record-shortens-revocation.md). [A frozen daemon](bugs/killed-program-awaits-frozen-daemon.md) still holds a killed program.
