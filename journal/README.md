@@ -232,6 +232,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Checking the lock machines](checking-the-lock-machines.md)
 - [Checking the SAN from outside](checking-the-san-from-outside.md)
 - [Checking the verdicts](checking-the-verdicts.md): which limits and comparisons with ext4 held, and the four that did not
+- [Checking told sizes](checking-told-sizes.md): a search for wrong answers in telling readers first, and in a frame's quicker way to hot
 - [Fuzzing without coverage](fuzzing-without-coverage.md)
 - [Judging the promises from outside](judging-from-outside.md)
 - [xfstests and pjdfstest](outside-suites.md)
@@ -491,6 +492,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One machine that could not be switched off stopped every node, with no setting against it](bugs/dead-controller-stops-farm.md)
 - [A dead descriptor, or an `O_PATH` one, was taken for a lost lock](bugs/dead-descriptor-is-taken-for-lost-lock.md)
 - [A foster without proof held up files that it had never opened](bugs/dead-foster-holds-up-files.md)
+- [A size that a dead host had told reached a later open](bugs/dead-hosts-size-reaches-later-open.md)
 - [`FIONREAD` gave zero or less on a node without a lease](bugs/dead-mount-gives-false-fionread.md)
 - [`FIONREAD` misses what other nodes have written since its own node died or was fenced](bugs/dead-mount-gives-old-fionread.md): as on ext4
 - [On a dead mount, a file handle gives `ESTALE` though its file has a name](bugs/dead-mount-makes-handle-stale.md): as on XFS
@@ -642,6 +644,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A power controller that started late failed the mount for good](bugs/late-controller-fails-boot.md)
 - [Nodes that mounted on a full store used up its reserve](bugs/late-journals-eat-reserve.md)
 - [A new job was killed for a crash from before it began](bugs/late-locker-is-killed-for-old-crash.md)
+- [At level 15, a reader that opened during an append's commit missed it](bugs/late-reader-misses-append-at-level-15.md)
 - [A rename's late reply brought back the path of a removed directory](bugs/late-rename-revives-path.md)
 - [A store to a pinned page was mixed with a later write, byte by byte](bugs/late-store-mixes-with-write.md)
 - [A store to a pinned page undid a later change that had been synced](bugs/late-store-undoes-synced-change.md)
