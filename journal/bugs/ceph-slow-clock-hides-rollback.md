@@ -28,8 +28,9 @@ Only a time that a handle drew at random is a stamp, so no clock is asked any mo
 ## The cost
 
 An object that only librbd has written, such as an old release's textures, is read with the two checks of release 0.6.0 until somebody reads and then writes it. This was not measured.
+On a new volume with a snapshot, at 15 tasks/s, a task made 21.6 and 17.4 reads before the fix, and 16.9 and 17.4 after.
 
 ## The test
 
-`ceph-quick-rollback-gives-old-data` was changed by hand to date the object a minute back, and to roll back under a clock that showed that time. It read old data in its one run before the fix.
-That needs a preloaded library, so what is kept is the end of `a_stamp_outlasts_writes_and_no_write_hides_a_rollback`: such a time gives no stamp, and the next write gives a new one.
+`ceph-quick-rollback-gives-old-data` was changed by hand to date the object a minute back, and to roll back under a clock that showed that time. It read old data in its one run before the fix, and in none of three after.
+That needs a preloaded library, so what is kept is the end of `a_stamp_outlasts_writes_and_no_write_hides_a_rollback`: such a time gives no stamp, and the next write gives a new one. That fails without the fix.
