@@ -57,7 +57,8 @@ impl Acquaintances {
 }
 
 impl Locks {
-    /// Call before the inode's lock leaves, in the poll that asks whether it is in use.
+    /// Call before the inode's lock leaves, in the poll that asks whether it is in use, and before its
+    /// open lock is given up.
     pub(super) async fn stay_acquainted(&self, inode: InodeId) -> Result<()> {
         let Acquaintances { listed, all_of, .. } = &self.acquaintances;
         let class = match self.upper.memory_of(inode) {

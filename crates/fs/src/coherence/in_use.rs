@@ -18,7 +18,7 @@ use glockworks_cluster::{Holder, Kind, LockError, LockId, Mode};
 use glockworks_runtime::sleep;
 
 use super::{InodeState, Locks};
-use crate::interface::{InodeId, Result};
+use crate::interface::{InodeId, Memory, Result};
 use crate::node::{lock_of, patient};
 use crate::signal::Signal;
 
@@ -107,8 +107,16 @@ impl Locks {
             let all = Vec::from_iter(inodes.borrow().iter().copied());
             for batch in all.chunks(REVIEWED_AT_ONCE) {
                 sleep(REVIEW_PAUSE).await;
-                for inode in batch.iter().filter(|&&inode| !self.goes_on_lingering(inode)) {
-                    inodes.borrow_mut().remove(inode);
+                for &inode in batch {
+                    // The kernel may remember a file that is no longer in use.
+                    let is_away =
+                        self.inodes.get(inode).is_some_and(|it| it.mode() == Mode::Unlocked);
+                    if is_away && self.upper.memory_of(inode) == Memory::File {
+                        let _fenced = self.stay_acquainted(inode).await;
+                    }
+                    if !self.goes_on_lingering(inode) {
+                        inodes.borrow_mut().remove(&inode);
+                    }
                 }
             }
         }

@@ -47,6 +47,10 @@ enum Hold {
 }
 
 impl Holds {
+    fn is_watch_only(&self, inode: InodeId) -> bool {
+        matches!(self.all.borrow().get(&inode), Some(Hold::WatchOnly { .. }))
+    }
+
     pub fn forget(&self, inode: InodeId) {
         self.all.borrow_mut().remove(&inode);
     }
@@ -62,8 +66,9 @@ impl Follower {
             Memory::Directory
         } else if !self.holds.can_prune.get_or_init(prune) {
             Memory::AnyFile
-        } else if self.names.may_yet_be_described(inode) {
-            // The kernel cannot drop what it has yet to take in.
+        } else if self.names.may_yet_be_described(inode) || self.holds.is_watch_only(inode) {
+            // The kernel cannot drop what it has yet to take in. And a file's handle finds what a watch
+            // has kept, with no lookup.
             Memory::File
         } else {
             Memory::FileWhileInUse

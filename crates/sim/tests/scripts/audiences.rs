@@ -20,6 +20,17 @@ fn calls_heard(simulation: &Simulation, node: u16) -> u64 {
     life.member().expect("it is running").observer().calls_hosted()
 }
 
+async fn free_mebibytes(node: &Node) -> u64 {
+    node.does(Usage).await.usage().free_bytes >> 20
+}
+
+fn elder_and_others(nodes: &[Node]) -> (&Node, Vec<&Node>) {
+    let elder = nodes[0].mount.life.member().unwrap().view().elder();
+    let (elder, others): (Vec<_>, _) =
+        nodes.iter().partition(|it| Some(it.mount.life.incarnation) == elder);
+    (elder[0], others)
+}
+
 fn changes() -> [Call; 4] {
     [
         Call::SetOwner("/d".into(), 7),
@@ -91,7 +102,6 @@ fn one_census_serves_every_node_of_a_large_farm_and_is_exact() {
     tell_once(CROWD, async |simulation, _| {
         let nodes = join_all((0..40).map(|at| Node::on(simulation, Host::Node(at)))).await;
         let heard = || (0..40).map(|it| calls_heard(simulation, it)).sum::<u64>();
-        let free_mebibytes = async |node: &Node| node.does(Usage).await.usage().free_bytes >> 20;
         let file = nodes[7].make_file("open", bytes(1, 1)).await;
         let empty = free_mebibytes(&nodes[0]).await;
         nodes[7].write(file, 0, bytes(1, 8 << 20)).await;
@@ -106,9 +116,7 @@ fn one_census_serves_every_node_of_a_large_farm_and_is_exact() {
         assert!(empty - free_mebibytes(&nodes[8]).await >= 8, "it is still open");
         nodes[7].does(Close(file)).await;
 
-        let elder = nodes[0].mount.life.member().unwrap().view().elder();
-        let (elder, others): (Vec<_>, Vec<_>) =
-            nodes.iter().partition(|it| Some(it.mount.life.incarnation) == elder);
+        let (elder, others) = elder_and_others(&nodes);
         let ask = async {
             seconds(1).await;
             let began = world().now();
@@ -116,6 +124,44 @@ fn one_census_serves_every_node_of_a_large_farm_and_is_exact() {
             assert!((world().now() - began).as_millis() < 2_500, "it waited for the elder");
         };
         let length = Duration::from_secs(4);
-        futures::join!(simulation.farm.suffer(Fault::Pause(elder[0].host), length), ask);
+        futures::join!(simulation.farm.suffer(Fault::Pause(elder.host), length), ask);
+    });
+}
+
+#[test]
+fn a_node_that_the_elder_cannot_reach_is_counted_all_the_same() {
+    tell_once(CROWD, async |simulation, _| {
+        let nodes = join_all((0..40).map(|at| Node::on(simulation, Host::Node(at)))).await;
+        let (elder, others) = elder_and_others(&nodes);
+        let (writer, asker) = (others[0], others[1]);
+        let file = writer.make_file("file", bytes(1, 1)).await;
+        let empty = free_mebibytes(asker).await;
+        let work = async {
+            writer.write(file, 0, bytes(1, 8 << 20)).await;
+            let used = empty - free_mebibytes(asker).await;
+            assert!((8..10).contains(&used), "{used} MiB are used");
+        };
+        let cut = Fault::CutLink(elder.host, writer.host);
+        futures::join!(simulation.farm.suffer(cut, Duration::from_secs(4)), work);
+    });
+}
+
+#[test]
+fn a_node_that_had_to_take_its_own_census_goes_back_to_the_elder() {
+    tell_once(CROWD, async |simulation, _| {
+        let nodes = join_all((0..40).map(|at| Node::on(simulation, Host::Node(at)))).await;
+        let (elder, others) = elder_and_others(&nodes);
+        let ask_all = || join_all(others.iter().map(|it| it.does(Usage)));
+        let meanwhile = async {
+            seconds(1).await;
+            ask_all().await;
+        };
+        let pause = simulation.farm.suffer(Fault::Pause(elder.host), Duration::from_secs(4));
+        futures::join!(pause, meanwhile);
+        seconds(3).await;
+        let heard = || (0..40).map(|it| calls_heard(simulation, it)).sum::<u64>();
+        let before = heard();
+        ask_all().await;
+        assert!(heard() - before <= 5 * 40, "{} calls", heard() - before);
     });
 }

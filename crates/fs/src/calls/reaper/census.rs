@@ -5,7 +5,8 @@
 //! A node that does not answer is taken at what it last wrote to the disk.
 //!
 //! In a large farm the elder takes the census for all. So however many nodes run `df`, the farm pays
-//! for one, and a node that asks needs one call and one connection.
+//! for one, and a node that asks needs one call and one connection. It asks for itself only those
+//! that the elder has not heard from, since the fault may be the elder's.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -63,10 +64,8 @@ impl Reaper {
         let began = self.await_turn(&mut census).await;
         let orphans = self.node.inspect(View::Current, |at| self.orphans_in_doubt(at)).await?;
         let (mut told, mut unused) = (Counts::new(), BTreeSet::from_iter(orphans.clone()));
-        let counts = match self.ask_elder(&mut census, &orphans).await {
-            Some(counts) => counts,
-            None => self.ask_around(&mut census, orphans).await,
-        };
+        let mut counts = self.ask_elder(&mut census, &orphans).await.unwrap_or_default();
+        counts.extend(self.ask_around(&mut census, orphans, &counts).await);
         for Count { slot, blocks, inodes, in_use } in counts {
             told.insert(slot, (blocks, inodes));
             in_use.iter().for_each(|orphan| _ = unused.remove(orphan));
@@ -92,10 +91,10 @@ impl Reaper {
 
     async fn ask_elder(&self, census: &mut Census, orphans: &[InodeId]) -> Option<Vec<Count>> {
         let (view, listeners) = (self.node.member.view(), self.peers.listeners());
-        let is_of_use =
-            |elder: &_| listeners.contains(elder) && !census.unanswered.contains_key(elder);
-        let elder = view.elder().filter(is_of_use)?;
-        if view.level < LEVEL_OF_0_7 || listeners.len() < LARGE_FARM {
+        let elder = view.elder().filter(|it| listeners.contains(it))?;
+        let is_silent =
+            census.unanswered.get_mut(&elder).is_some_and(|it| it.0.try_recv() == Ok(None));
+        if is_silent || view.level < LEVEL_OF_0_7 || listeners.len() < LARGE_FARM {
             return None;
         }
         let question = Message::<()>::CountAll(orphans.to_vec()).encode();
@@ -122,14 +121,20 @@ impl Reaper {
         if census.latest_for_others.as_ref().is_none_or(|it| it.0 < asked) {
             let began = self.await_turn(&mut census).await;
             let orphans = Vec::from_iter(self.others_orphans.take());
-            let mut counts = self.ask_around(&mut census, orphans.clone()).await;
+            let mut counts = self.ask_around(&mut census, orphans.clone(), &[]).await;
             counts.extend(self.answer_census(orphans).await);
             census.latest_for_others = Some((began, counts));
         }
         census.latest_for_others.as_ref().map(|it| it.1.clone())
     }
 
-    async fn ask_around(self: &Rc<Self>, census: &mut Census, orphans: Vec<InodeId>) -> Vec<Count> {
+    /// Returns the counts of the nodes that are not among those `known`.
+    async fn ask_around(
+        self: &Rc<Self>,
+        census: &mut Census,
+        orphans: Vec<InodeId>,
+        known: &[Count],
+    ) -> Vec<Count> {
         let (question, unanswered) =
             (Message::<()>::Count(orphans).encode(), &mut census.unanswered);
         // A census that was abandoned leaves questions with nodes that are not silent at all.
@@ -140,7 +145,10 @@ impl Reaper {
         }
         unanswered.retain(|_, (answer, _)| answer.try_recv() == Ok(None));
         let mut asked = self.peers.listeners();
-        asked.retain(|peer| !unanswered.contains_key(peer));
+        let (view, slots) =
+            (self.node.member.view(), BTreeSet::from_iter(known.iter().map(|it| it.slot)));
+        let is_known = |peer: &_| view.members[peer].slot.is_some_and(|it| slots.contains(&it));
+        asked.retain(|peer| !unanswered.contains_key(peer) && !is_known(peer));
         let (end, mut answers) = (now() + PATIENCE, Vec::new());
         let ask = |&peer| (peer, (self.peers.tell_until_heard(peer, question.clone(), None), end));
         unanswered.extend(asked.iter().map(ask));
