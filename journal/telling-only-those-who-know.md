@@ -44,7 +44,7 @@ The aim was that it calls nobody but a master or the disk. But it is [exact](bug
 | Ask only the nodes that have uncounted changes | In a busy farm that is all of them |
 | One node asks for all | Chosen, from 13 nodes |
 
-So one `statfs` still costs a call to each node. But all that overlap share it, the farm's total is at most 2,000 calls a second, and only the elder has a connection to everybody. If the elder is silent for 2 s, a node asks for itself.
+So one `statfs` still costs a call to each node. But all that overlap share it, the farm's total is at most 2,000 calls a second, and only the elder has a connection to everybody. If the elder is silent for 2 s, a node asks for itself. It also asks [those that the elder has not heard from](bugs/elders-census-misses-a-node.md).
 
 ## Bulk
 
