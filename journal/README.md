@@ -45,7 +45,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Testing the two stages](testing-the-two-stages.md): what a model that had not written them tried on the stages, the watchdog and long timeouts
 - [What a backlog costs](what-a-backlog-costs.md): kills at the peak; a late task costs no more; one new host for all of a stalled one's callers
 - [Grading a node by what it costs others](what-a-node-costs-others.md): nodes that keep pausing or are far away lose their hosting, and are fenced only for their toll
-- [What one failure costs](what-one-failure-costs.md)
+- [What one failure costs](what-one-failure-costs.md): the longest call on a healthy node for each kind of failure, against its aim
 - [When etcd, or the disk, comes back from the past](when-etcd-forgets.md)
 - [Who writes the view, and how it spreads](who-writes-the-view.md)
 
@@ -227,6 +227,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Bugs found by the audit](bugs-found-by-the-audit.md)
 - [Bugs found by the simulator](bugs-found-by-the-simulator.md)
 - [Changes to tests, checked by someone else](changes-to-tests.md): a closed record
+- [Checking hard mounts and the last verdicts](checking-hard-mounts-and-the-last-verdicts.md): an independent check of hard mounts, three bugs' endings, two additions to limits, our TLS records and the store's long writes
 - [Checking spans and zones](checking-spans-and-zones.md)
 - [Checking the lock machines](checking-the-lock-machines.md)
 - [Checking the SAN from outside](checking-the-san-from-outside.md)
@@ -284,6 +285,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`getcwd` can give an old path just after another node's rename](bugs/getcwd-lags-behind-rename.md)
 - [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
+- [An append's position counts a failed append](bugs/position-counts-failed-append.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
 
@@ -308,6 +310,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A hung daemon delays its supervisor's proof](bugs/hung-daemon-delays-proof.md)
 - [Directories that the kernel will not drop take a node past its memory budget](bugs/kept-directories-outgrow-memory-budget.md)
 - [Programs cannot be killed](bugs/killed-node-leaves-unkillable-programs.md)
+- [On a hard mount, a killed program waits for a frozen daemon](bugs/killed-program-awaits-frozen-daemon.md)
 - [A large `fallocate` outlasts 30 s, and holds up its node's writes to the file](bugs/large-fallocate-outlasts-deadline.md)
 - [A late backup of etcd gets every node fenced, and the disk refused](bugs/late-etcd-backup-stops-farm.md)
 - [A node that unmounts during a replay is fenced](bugs/leaving-fencer-is-fenced.md)
@@ -403,6 +406,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [SQLite's WAL mode is refused to a second node](bugs/sqlite-wal-is-refused.md)
 - [A mapper was killed though its last store survived](bugs/surviving-stores-kill-mapper.md)
 - [`msync` gives `EIO` though nothing is lost](bugs/suspect-flood-fails-sync.md)
+- [The daemon's own open breaks a write lease](bugs/syncfs-breaks-write-lease.md)
 - [The trial passes on a machine that forbids `ptrace`](bugs/trial-passes-without-ptrace.md)
 - [The handle of a file that a crash undid can give `EIO` for `ESTALE`](bugs/undone-files-handle-gives-eio.md)
 - [The simulator has seen refusals that no order of calls explains](bugs/unexplained-refusals.md)
@@ -621,6 +625,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Jobs could start before the mount, and outlast it](bugs/jobs-start-before-mount.md)
 - [A replay failed if a journal's records ran on for more than a lap](bugs/journal-under-old-header.md)
 - [A key with no member was never preempted](bugs/key-outlives-its-node.md)
+- [On a hard mount, a killed wait for a lock lasted until the disk was back](bugs/killed-lock-waiter-awaits-disk.md)
 - [Mappings and `sendfile` show old data for good, and `fstat` can give an old size](bugs/killed-node-stale-mapping.md)
 - [A repair that was killed left the store read-only to NBD tools, with no word of why](bugs/killed-repair-blocks-restore.md)
 - [An upgrade that was killed while it made the copy's folder could not be run again](bugs/killed-upgrade-cannot-start-again.md)
@@ -687,6 +692,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One user's idle lost lock stalled another user's server](bugs/lost-lock-stalls-busy-server.md)
 - [One user's lock on an inherited descriptor stopped all users' jobs](bugs/lost-lock-stops-launchers-jobs.md)
 - [A lock's new holder was taken for the old one](bugs/lost-lock-stops-new-holder.md)
+- [A master could vouch again for a fenced hard mount](bugs/lost-record-shortens-revocation.md)
 - [A program with thousands of locks stalled its node](bugs/many-locks-stall-their-node.md)
 - [Somebody with a range of user numbers could deny everybody record locks](bugs/many-user-numbers-deny-locks.md)
 - [On a full volume a mapped hole cannot be read](bugs/mapped-hole-cannot-be-read.md)
@@ -710,6 +716,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`up` never mounts again after its container is replaced](bugs/new-container-waits-for-proof.md)
 - [Once etcd has lost its data, a frozen machine that is not listed keeps its power, and reads old data](bugs/new-era-spares-unclean-machine.md)
 - [Once etcd has lost its data, a machine's second mount vouches for a first that reads old data](bugs/new-era-trusts-second-mount.md)
+- [A volume that had just been mounted was too busy to unmount](bugs/new-mount-is-busy.md)
 - [A new mount kills the holders of locks that were never lost](bugs/new-mount-kills-live-holders.md)
 - [A new mount reported the loss of a healthy node's changes](bugs/new-mount-raises-false-alarm.md)
 - [A new program's first call lasted 40 s, on a machine with several nodes](bugs/new-program-is-overtaken.md)
@@ -882,6 +889,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Damage that a SAN did not report was believed](bugs/silent-damage-is-believed.md)
 - [A free lock gives `EINTR` while its master is silent](bugs/silent-master-gives-eintr.md)
 - [A silent path slowed every fencing](bugs/silent-path-delays-fencing.md)
+- [A failed node's proof came 20 s late](bugs/sleeper-holds-up-proof.md)
 - [A slow data connection, a slow path and a slightly slow master were all kept](bugs/slow-data-connection-is-kept.md)
 - [On a slow disk, what a dead node deleted is not freed](bugs/slow-discards-keep-a-left-nodes-space.md)
 - [A rename, write or truncate outlasted 30 s on a slow disk](bugs/slow-disk-outlasts-deadline.md)
@@ -930,6 +938,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A `status` that is stalled blames a sound cluster](bugs/stalled-status-blames-cluster.md)
 - [On a device that only an agent fences, a format or a repair that had stood still wrote late](bugs/stalled-tool-cannot-be-fenced.md)
 - [A master that started on an empty etcd got every node fenced](bugs/starting-master-begins-an-era.md)
+- [On a crowded machine, `grow` was fenced](bugs/starved-grow-is-fenced.md)
 - [A starved reader made other nodes' appends fail](bugs/starved-reader-fails-appends.md)
 - [A starved reader saw zeros in place of an append](bugs/starved-reader-sees-zeros.md): a reader that was starved for 3 s saw zeros in place of an append
 - [A starved thread that was handed a directory's lock went unnoticed](bugs/starved-thread-is-handed-a-directory.md)
@@ -954,6 +963,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A stranger with many addresses could displace a member's handshake](bugs/stranger-displaces-handshake.md)
 - [A stranger could fill the log](bugs/stranger-fills-log.md)
 - [A stranger could take every descriptor](bugs/stranger-takes-descriptors.md)
+- [After root's open under `/proc`, the daemon opened the wrong files](bugs/stray-open-swaps-daemons-files.md)
 - [A node that is out of descriptors is fenced when a stream begins](bugs/stream-without-descriptors-fences-node.md)
 - [A master without etcd could not have a stuck holder fenced](bugs/stuck-holder-without-etcd.md)
 - [A user who blocked its own list of mappings stopped all of another user's changes](bugs/stuck-maps-stop-others-writes.md)
