@@ -46,7 +46,7 @@ The plan was to have the host answer `Busy`. But it cannot say that of work whic
 
 ## Tests
 
-[`frozen-master-is-kept`](../tests/bugs/stuck/frozen-master-is-kept.py) is new. These changed, and nobody else has checked that yet:
+[`frozen-master-is-kept`](../tests/bugs/stuck/frozen-master-is-kept.py) is new. These changed, and were [checked independently](testing-silences-and-audiences.md#the-tests-that-changed):
 
 | Test | Change |
 |---|---|

@@ -36,4 +36,4 @@ By reading, two cases after a lapsed turn still give `ESTALE`: the old parent ha
 ## The test
 
 [`pause-makes-directorys-handle-stale`](../../tests/bugs/answers/pause-makes-directorys-handle-stale.py). It now accepts `ENOMEM`, but only from a call that lasted through a pause.
-Its 16 pauses were 1.5 s apart, and are now 7 s apart, since [a node that keeps pausing](../what-a-node-costs-others.md) is fenced. Their number and length, and the verdict, are the same. Nobody else has checked that change yet.
+Its 16 pauses were 1.5 s apart, and are now 7 s apart, since [a node that keeps pausing](../what-a-node-costs-others.md) is fenced. Their number and length, and the verdict, are the same. That change was [checked independently](../testing-silences-and-audiences.md#the-tests-that-changed).
