@@ -67,6 +67,8 @@ fn age(text: &str) -> Result<Duration, &'static str> {
 /// What is said of an inode. Times are in seconds since 1970.
 struct Facts {
     is_directory: bool,
+    /// Following a link or opening a special file leaves no trace.
+    has_its_uses_recorded: bool,
     user: u32,
     bytes: u64,
     modified: i64,
@@ -78,6 +80,7 @@ impl Facts {
         let modified = inode.modified.seconds.get();
         Self {
             is_directory: inode.file_type() == Some(FileType::Directory),
+            has_its_uses_recorded: inode.file_type() == Some(FileType::Regular),
             user: inode.user.get(),
             bytes: inode.charged_blocks().saturating_mul(BLOCK_BYTES),
             modified,
@@ -92,7 +95,8 @@ impl Arguments {
             age.is_none_or(|age| time <= now.saturating_sub_unsigned(age.as_secs()))
         };
         self.user.is_none_or(|user| user == file.user)
-            && !(file.is_directory && self.older_than.or(self.unused_for).is_some())
+            && (!file.is_directory || self.older_than.is_none())
+            && (file.has_its_uses_recorded || self.unused_for.is_none())
             && is_past(file.modified, self.older_than)
             && is_past(file.last_used, self.unused_for)
     }
@@ -116,6 +120,11 @@ impl Arguments {
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
+    // In a purge's script it is a variable that was never set.
+    ensure!(
+        arguments.folder.as_ref().is_none_or(|it| !it.is_empty()),
+        "the folder's name is empty; leave it out, or write /, for the whole volume"
+    );
     let config = arguments.config.load()?;
     block_on(async {
         if let Some(name) = &arguments.snapshot {

@@ -90,6 +90,15 @@ fn a_scan_chooses_files_by_owner_and_age_and_sees_another_nodes_open() {
     let sums = farm.run("scan --json").json();
     assert_eq!(sums["modified_days_ago"]["90"], json!({ "bytes": 16384, "files": 2 }));
     assert_eq!(sums["last_used_days_ago"]["90"], json!({ "bytes": 8192, "files": 1 }));
+
+    let others = "ln -s texture latest; mkfifo pipe; touch -h -d 2001-01-01 latest pipe; sync -f .";
+    Job::start(shell(others).current_dir(farm.on(0, ""))).succeeds();
+    fs::read(farm.on(1, "latest")).unwrap();
+    assert_eq!(paths(&list("--older-than 1y"), '\n'), ["./latest", "./pipe"].into());
+    assert_eq!(list("--unused-for 90d"), "./cold\n", "nothing records the use of a link or a pipe");
+    // As from a variable that was never set.
+    let unnamed = Job::start(shell(r#""$GLOCKWORKS" scan "" --print0"#).current_dir(farm.path("")));
+    assert!(unnamed.fails().contains("for the whole volume"));
     farm.stop_and_check();
 }
 
