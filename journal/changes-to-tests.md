@@ -1549,6 +1549,8 @@ None of these was read independently.
 |---|---|
 | `bad_input`, `snapshots` and `typed-configuration-is-refused` write another cluster's id with all 32 digits | A shorter one is now refused as mistyped, which `bad_input` also checks. Their verdicts are the same |
 | The real tests of quotas allow a block or two less than a round size, and `ENOSPC` from `msync` | They were first written before files had checksums, whose blocks count, and before the record of losses |
+| `repair::use_everything` in the simulator takes the immutable flag away, as root, before it uses an inode | It failed at `decay` seed 4. Damage under a good checksum can set that flag, which is a legal state. The repair now clears one that lies beside meaningless bits, or on a type that cannot have it |
+| `unprivileged` gives `quota` its arguments | It tries every command |
 ## With the end of fosters
 
 | Change | Why |
