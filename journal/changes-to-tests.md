@@ -1543,10 +1543,11 @@ This is a model's reading, up to 57dd9180. It had written none of these. It ran 
 | `tails::checks` records an append before it asks whether that may be early | It follows the code. The verdicts are the same |
 ## With quotas
 
-None of these was read independently.
+A model that wrote none of them [has read](quotas-tried-from-outside.md#the-changed-tests) all but the first, which is its own.
 
 | Change | Why |
 |---|---|
+| `df_and_status_show_a_quota…` leaves the blocks that wait to be freed out of those that files have kept. Its limit is the same | It failed in 1 of 57 runs, with 17,796 blocks in use. Of those 15,761 had left the file, and were on the list of a node that had just unmounted. A block that stays with the file is on no such list, and still fails it |
 | `bad_input`, `snapshots` and `typed-configuration-is-refused` write another cluster's id with all 32 digits | A shorter one is now refused as mistyped, which `bad_input` also checks. Their verdicts are the same |
 | The real tests of quotas allow a block or two less than a round size, and `ENOSPC` from `msync` | They were first written before files had checksums, whose blocks count, and before the record of losses |
 | `repair::use_everything` in the simulator takes the immutable flag away, as root, before it uses an inode | It failed at `decay` seed 4. Damage under a good checksum can set that flag, which is a legal state. The repair now clears one that lies beside meaningless bits, or on a type that cannot have it |

@@ -175,6 +175,9 @@ fn df_and_status_show_a_quota_and_a_mapping_that_reads_takes_none_of_it() {
     mapping.fill(1);
     assert_no_room(mapping.flush());
     drop((mapping, frame));
-    let used_blocks = farm.stop_and_check()["used_blocks"].as_u64().unwrap();
+    // Loans that go back as the node leaves can still be on its list of blocks to free.
+    let report = farm.stop_and_check();
+    let [used, pending] = ["used_blocks", "pending_blocks"].map(|it| report[it].as_u64().unwrap());
+    let used_blocks = used - pending;
     assert!(used_blocks < 9 * 256, "refused stores have kept their blocks: {used_blocks}");
 }
