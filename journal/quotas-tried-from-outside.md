@@ -22,8 +22,10 @@ This is a model's work, by reading and on four real nodes of a quick build. It f
 | `scan` of 16,324 inodes, with odd names and 300 levels | The same names as `find`. Its bytes lack the 512 that `du` shows for each file of up to 256 bytes |
 | `mv` across a border, and into a full tree | It copies. A refused move keeps its source |
 | 35 mistyped or odd commands | An empty name for a folder meant the whole volume. The rest were served, or refused with a cause |
+| The simulator's `decay` | Seed 4 fails before 52311109, and seeds 0 to 11 pass with it |
+| The simulator's `repair`, seeds 0 to 23 | Seed 17, which the tests do not run, fails. The repair reports a possible loss for two directories that name a damaged slot as a claimant. The cause was not traced |
 
-`fsck --repair` was run only on a sound volume. Nothing ran on an older kernel, or beside a node of 0.6.0.
+On real nodes, `fsck --repair` was run only on a sound volume. Nothing ran on an older kernel, or beside a node of 0.6.0.
 
 ## Surprises that stay
 
