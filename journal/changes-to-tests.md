@@ -1529,7 +1529,7 @@ This is a model's reading, up to 57dd9180. It had written none of these. It ran 
 
 | Change | Why |
 |---|---|
-| `settings_that_do_not_fit_together_are_refused_by_name` refuses a `disk_outage` of 901, where it was 601 | [The limit is now 900](waiting-for-the-disk.md). It was not read independently |
+| `settings_that_do_not_fit_together_are_refused_by_name` refuses a `disk_outage` of 901, where it was 601 | [The limit is now 900](waiting-for-the-disk.md). It was [read independently](checking-hard-mounts-and-the-last-verdicts.md) |
 | `a_line_in_fstab_mounts…` also gives `hard` to one mount | It only adds |
 | P13 and P45 have an exception for a hard mount | That is what the option is for. The default is unchanged |
 
@@ -1558,3 +1558,9 @@ A model that wrote none of them [has read](quotas-tried-from-outside.md#the-chan
 |---|---|
 | Three stories in `fosters`, and the two about fosters in `dead_controllers`, are deleted | [What they tested is gone](a-few-warm-hosts.md#why-they-went) |
 | The other two are in `large_farms`. They kill the node that hosts most logs, where they killed the foster | Their limits and checks are the same. The first asserts that this node hosts at least half. Not read independently |
+
+## With a longer header in `cluster.toml`
+
+| Change | Why |
+|---|---|
+| `bad_input` expects a mistake in `tls` to be reported on line 9, not 8 | That is where the key now is. The check is as strict. Not read independently |
