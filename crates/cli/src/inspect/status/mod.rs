@@ -118,6 +118,8 @@ struct Space {
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
+    // It judges others by whether they answer in time, which a starved process cannot tell.
+    crate::system::raise_priority();
     let mut status = block_on(judge(&arguments.config.load()?))?;
     status.healthy = status.problems.is_empty();
     if arguments.json {
