@@ -945,6 +945,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [On a crowded machine, `grow` was fenced](bugs/starved-grow-is-fenced.md)
 - [A starved reader made other nodes' appends fail](bugs/starved-reader-fails-appends.md)
 - [A starved reader saw zeros in place of an append](bugs/starved-reader-sees-zeros.md): a reader that was starved for 3 s saw zeros in place of an append
+- [On a crowded machine, `status` took ten seconds or gave up](bugs/starved-status-is-late.md)
 - [A starved thread that was handed a directory's lock went unnoticed](bugs/starved-thread-is-handed-a-directory.md)
 - [`stat` and `SEEK_END` showed growth that another node's kernel did not have yet](bugs/stat-shows-untold-growth.md)
 - [`statfs` was late just after one that was abandoned](bugs/statfs-after-abandoned-one.md)
