@@ -238,6 +238,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [xfstests and pjdfstest](outside-suites.md)
 - [Planting bugs for the audit](planting-bugs-for-the-audit.md)
 - [Checks of the numbered promises](promise-checks.md): by an outside recorder
+- [Quotas, tried from outside](quotas-tried-from-outside.md): what a model that wrote none of it tried against quotas, `scan`, the immutable flag, `statx` and the arena
 - [Racing every pair of calls](racing-every-pair-of-calls.md)
 - [The simulator: how it judges, and what it has run](simulator-runs.md)
 - [The soak runs](soak-runs.md)
@@ -806,6 +807,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A punch wiped a store to a partly punched page, and `fsync` succeeded](bugs/punch-zeroes-edge-store.md)
 - [A punch zeroes a store that follows an `mprotect`](bugs/punch-zeroes-store-after-mprotect.md)
 - [A punch zeroed a store that followed an `mremap`](bugs/punch-zeroes-store-after-mremap.md)
+- [A purge chooses symbolic links that are in use](bugs/purge-chooses-links-in-use.md)
 - [`msync` gives `EIO` in races with no fault](bugs/races-fail-msync.md)
 - [Silent nodes kept dead masters in office](bugs/rack-loss-stops-farm.md)
 - [A read after a punch gave the old bytes](bugs/read-ahead-outlives-punch.md)
