@@ -249,6 +249,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A tester of the fixes for mappings](testers-pages.md): the record of losses and the loans to holes: what broke, what held, and the leads
 - [A tester of the core's promises](testers-promises.md): what was covered in 0.6.0, and the leads that are left
 - [Independent testers](testers.md): what they found, and the leads that are left
+- [Testing the shorter silences and the smaller audiences](testing-silences-and-audiences.md): an independent attempt on acquaintance locks, the elder's census, shorter silences and the toll
 - [Testing the rules at the kernel's edge and the gateways](testing-the-edges-rules.md)
 - [Testing the hosts](testing-the-hosts.md): what was tried against fosters, deputies, groups of appends and a log's reads
 - [Testing the new format](testing-the-new-format.md): what was tried against checksums, witnesses and the upgrade to them
@@ -514,6 +515,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One `du` empties a node's page cache](bugs/du-empties-the-page-cache.md)
 - [Earlier bugs, which have no file of their own](bugs/earlier-bugs.md)
 - [A create in a hot directory can give `EEXIST` for a name that its host's failure undoes](bugs/eexist-for-a-name-that-is-undone.md)
+- [`statfs` left out a healthy node that the elder could not reach](bugs/elders-census-misses-a-node.md)
 - [`FIONREAD` missed all growth after a node had been without its lease](bugs/end-stays-hidden-after-lapse.md)
 - [A holder whose first thread had ended still stored over the new holder's data](bugs/ended-first-thread-keeps-mapping.md)
 - [A direct read that ended and closed its file during a pause lost its store in silence](bugs/ended-read-loses-pinned-store.md)
@@ -1049,6 +1051,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node that woke during a repair stopped that repair](bugs/waking-node-stops-repair.md)
 - [SQLite's WAL mode lets a second node in beside a reader who cannot write, and a crash then loses commits](bugs/wal-viewer-lets-second-node-in.md)
 - [A walk found a name that another node had renamed, beside a starved thread](bugs/walk-passes-late-guard.md)
+- [A file that only a watch kept in the kernel missed its new owner and list](bugs/watched-file-keeps-old-owner.md)
 - [A fenced node's write could land, and a failed agent was ignored](bugs/weak-reservations-late-write.md)
 - [A new inode that the disk wiped could look deleted](bugs/wiped-young-inode-looks-deleted.md)
 - [An inode's first witness could not be written on a full pool](bugs/witness-waits-on-full-pool.md)
