@@ -291,6 +291,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An append's position counts a failed append](bugs/position-counts-failed-append.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
+- [`SEEK_END` can count a failed append](bugs/seek-end-counts-failed-appends.md)
 
 **What one user can do to others**
 - [A starved program keeps real-time priority](bugs/loan-outlives-undertaker.md)
@@ -399,6 +400,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A call in a removed directory can give another error than `ENOENT`](bugs/removed-directory-wrong-error.md)
 - [A removed inode behind `O_PATH` or a working directory gives `ESTALE`](bugs/removed-inode-gives-estale.md)
 - [A healthy node's rename, create or `stat` gives `ESTALE`](bugs/rename-behind-fencing-gives-estale.md)
+- [A repair reports a possible loss for a damaged slot](bugs/repair-reports-needless-loss.md)
 - [Retained pages get a job killed in its cgroup](bugs/retained-pages-kill-job.md)
 - [A ring's read into a page that was recalled is refused](bugs/ring-read-into-recalled-page-is-refused.md)
 - [A rotten sector fails writes to the rest of its block](bugs/rotten-neighbour-blocks-write.md)

@@ -32,3 +32,7 @@ For the same reason, catching up before serving again would hold no `getcwd` bac
 ## Attempts to break it
 
 A second reader read `getcwd` and `prepend_path` in the kernel's source, and agrees with the proof.
+
+## Just after a rejoin
+
+Moves are now told only to the nodes that know the directory. [By reading](../testing-silences-and-audiences.md), a node that has joined again is not waited for until it has taken its locks for that, a few reads of the disk later. So its `getcwd` can lag for that much longer. No run has shown it.
