@@ -227,15 +227,18 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Bugs found by the audit](bugs-found-by-the-audit.md)
 - [Bugs found by the simulator](bugs-found-by-the-simulator.md)
 - [Changes to tests, checked by someone else](changes-to-tests.md): a closed record
+- [Checking hard mounts and the last verdicts](checking-hard-mounts-and-the-last-verdicts.md): an independent check of hard mounts, three bugs' endings, two additions to limits, our TLS records and the store's long writes
 - [Checking spans and zones](checking-spans-and-zones.md)
 - [Checking the lock machines](checking-the-lock-machines.md)
 - [Checking the SAN from outside](checking-the-san-from-outside.md)
 - [Checking the verdicts](checking-the-verdicts.md): which limits and comparisons with ext4 held, and the four that did not
+- [Checking told sizes](checking-told-sizes.md): a search for wrong answers in telling readers first, and in a frame's quicker way to hot
 - [Fuzzing without coverage](fuzzing-without-coverage.md)
 - [Judging the promises from outside](judging-from-outside.md)
 - [xfstests and pjdfstest](outside-suites.md)
 - [Planting bugs for the audit](planting-bugs-for-the-audit.md)
 - [Checks of the numbered promises](promise-checks.md): by an outside recorder
+- [Quotas, tried from outside](quotas-tried-from-outside.md): what a model that wrote none of it tried against quotas, `scan`, the immutable flag, `statx` and the arena
 - [Racing every pair of calls](racing-every-pair-of-calls.md)
 - [The simulator: how it judges, and what it has run](simulator-runs.md)
 - [The soak runs](soak-runs.md)
@@ -246,6 +249,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A tester of the fixes for mappings](testers-pages.md): the record of losses and the loans to holes: what broke, what held, and the leads
 - [A tester of the core's promises](testers-promises.md): what was covered in 0.6.0, and the leads that are left
 - [Independent testers](testers.md): what they found, and the leads that are left
+- [Testing the shorter silences and the smaller audiences](testing-silences-and-audiences.md): an independent attempt on acquaintance locks, the elder's census, shorter silences and the toll
 - [Testing the rules at the kernel's edge and the gateways](testing-the-edges-rules.md)
 - [Testing the hosts](testing-the-hosts.md): what was tried against fosters, deputies, groups of appends and a log's reads
 - [Testing the new format](testing-the-new-format.md): what was tried against checksums, witnesses and the upgrade to them
@@ -284,8 +288,10 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`getcwd` can give an old path just after another node's rename](bugs/getcwd-lags-behind-rename.md)
 - [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
+- [An append's position counts a failed append](bugs/position-counts-failed-append.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
+- [`SEEK_END` can count a failed append](bugs/seek-end-counts-failed-appends.md)
 
 **What one user can do to others**
 - [A starved program keeps real-time priority](bugs/loan-outlives-undertaker.md)
@@ -308,6 +314,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A hung daemon delays its supervisor's proof](bugs/hung-daemon-delays-proof.md)
 - [Directories that the kernel will not drop take a node past its memory budget](bugs/kept-directories-outgrow-memory-budget.md)
 - [Programs cannot be killed](bugs/killed-node-leaves-unkillable-programs.md)
+- [On a hard mount, a killed program waits for a frozen daemon](bugs/killed-program-awaits-frozen-daemon.md)
 - [A large `fallocate` outlasts 30 s, and holds up its node's writes to the file](bugs/large-fallocate-outlasts-deadline.md)
 - [A late backup of etcd gets every node fenced, and the disk refused](bugs/late-etcd-backup-stops-farm.md)
 - [A node that unmounts during a replay is fenced](bugs/leaving-fencer-is-fenced.md)
@@ -393,6 +400,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A call in a removed directory can give another error than `ENOENT`](bugs/removed-directory-wrong-error.md)
 - [A removed inode behind `O_PATH` or a working directory gives `ESTALE`](bugs/removed-inode-gives-estale.md)
 - [A healthy node's rename, create or `stat` gives `ESTALE`](bugs/rename-behind-fencing-gives-estale.md)
+- [A repair reports a possible loss for a damaged slot](bugs/repair-reports-needless-loss.md)
 - [Retained pages get a job killed in its cgroup](bugs/retained-pages-kill-job.md)
 - [A ring's read into a page that was recalled is refused](bugs/ring-read-into-recalled-page-is-refused.md)
 - [A rotten sector fails writes to the rest of its block](bugs/rotten-neighbour-blocks-write.md)
@@ -403,6 +411,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [SQLite's WAL mode is refused to a second node](bugs/sqlite-wal-is-refused.md)
 - [A mapper was killed though its last store survived](bugs/surviving-stores-kill-mapper.md)
 - [`msync` gives `EIO` though nothing is lost](bugs/suspect-flood-fails-sync.md)
+- [The daemon's own open breaks a write lease](bugs/syncfs-breaks-write-lease.md)
 - [The trial passes on a machine that forbids `ptrace`](bugs/trial-passes-without-ptrace.md)
 - [The handle of a file that a crash undid can give `EIO` for `ESTALE`](bugs/undone-files-handle-gives-eio.md)
 - [The simulator has seen refusals that no order of calls explains](bugs/unexplained-refusals.md)
@@ -454,6 +463,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Overwrites under snapshots can fill a Ceph until every OSD aborts](bugs/ceph-overwrites-kill-every-osd.md)
 - [Deleting small files makes no room under a Ceph pool's quota](bugs/ceph-quota-outlasts-deletion.md)
 - [After `rbd snap rollback`, nodes read old data until their next renewal](bugs/ceph-rollback-gives-old-data.md)
+- [A rollback of Ceph's image from a machine with a slow clock gave old data](bugs/ceph-slow-clock-hides-rollback.md)
 - [`certify --server` signs the stand-in for an unknown name](bugs/certify-signs-stand-in-address.md)
 - [A call gave `EIO` as the store came back from a pause of 12 s](bugs/chmod-in-outage-gives-eio.md)
 - [A `chown` that names neither owner nor group keeps the set-id bits](bugs/chown-of-nothing-keeps-set-id.md)
@@ -487,6 +497,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One machine that could not be switched off stopped every node, with no setting against it](bugs/dead-controller-stops-farm.md)
 - [A dead descriptor, or an `O_PATH` one, was taken for a lost lock](bugs/dead-descriptor-is-taken-for-lost-lock.md)
 - [A foster without proof held up files that it had never opened](bugs/dead-foster-holds-up-files.md)
+- [A size that a dead host had told reached a later open](bugs/dead-hosts-size-reaches-later-open.md)
 - [`FIONREAD` gave zero or less on a node without a lease](bugs/dead-mount-gives-false-fionread.md)
 - [`FIONREAD` misses what other nodes have written since its own node died or was fenced](bugs/dead-mount-gives-old-fionread.md): as on ext4
 - [On a dead mount, a file handle gives `ESTALE` though its file has a name](bugs/dead-mount-makes-handle-stale.md): as on XFS
@@ -506,6 +517,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One `du` empties a node's page cache](bugs/du-empties-the-page-cache.md)
 - [Earlier bugs, which have no file of their own](bugs/earlier-bugs.md)
 - [A create in a hot directory can give `EEXIST` for a name that its host's failure undoes](bugs/eexist-for-a-name-that-is-undone.md)
+- [`statfs` left out a healthy node that the elder could not reach](bugs/elders-census-misses-a-node.md)
 - [`FIONREAD` missed all growth after a node had been without its lease](bugs/end-stays-hidden-after-lapse.md)
 - [A holder whose first thread had ended still stored over the new holder's data](bugs/ended-first-thread-keeps-mapping.md)
 - [A direct read that ended and closed its file during a pause lost its store in silence](bugs/ended-read-loses-pinned-store.md)
@@ -621,6 +633,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Jobs could start before the mount, and outlast it](bugs/jobs-start-before-mount.md)
 - [A replay failed if a journal's records ran on for more than a lap](bugs/journal-under-old-header.md)
 - [A key with no member was never preempted](bugs/key-outlives-its-node.md)
+- [On a hard mount, a killed wait for a lock lasted until the disk was back](bugs/killed-lock-waiter-awaits-disk.md)
 - [Mappings and `sendfile` show old data for good, and `fstat` can give an old size](bugs/killed-node-stale-mapping.md)
 - [A repair that was killed left the store read-only to NBD tools, with no word of why](bugs/killed-repair-blocks-restore.md)
 - [An upgrade that was killed while it made the copy's folder could not be run again](bugs/killed-upgrade-cannot-start-again.md)
@@ -637,6 +650,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A power controller that started late failed the mount for good](bugs/late-controller-fails-boot.md)
 - [Nodes that mounted on a full store used up its reserve](bugs/late-journals-eat-reserve.md)
 - [A new job was killed for a crash from before it began](bugs/late-locker-is-killed-for-old-crash.md)
+- [At level 15, a reader that opened during an append's commit missed it](bugs/late-reader-misses-append-at-level-15.md)
 - [A rename's late reply brought back the path of a removed directory](bugs/late-rename-revives-path.md)
 - [A store to a pinned page was mixed with a later write, byte by byte](bugs/late-store-mixes-with-write.md)
 - [A store to a pinned page undid a later change that had been synced](bugs/late-store-undoes-synced-change.md)
@@ -687,6 +701,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One user's idle lost lock stalled another user's server](bugs/lost-lock-stalls-busy-server.md)
 - [One user's lock on an inherited descriptor stopped all users' jobs](bugs/lost-lock-stops-launchers-jobs.md)
 - [A lock's new holder was taken for the old one](bugs/lost-lock-stops-new-holder.md)
+- [A master could vouch again for a fenced hard mount](bugs/lost-record-shortens-revocation.md)
 - [A program with thousands of locks stalled its node](bugs/many-locks-stall-their-node.md)
 - [Somebody with a range of user numbers could deny everybody record locks](bugs/many-user-numbers-deny-locks.md)
 - [On a full volume a mapped hole cannot be read](bugs/mapped-hole-cannot-be-read.md)
@@ -796,6 +811,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A punch wiped a store to a partly punched page, and `fsync` succeeded](bugs/punch-zeroes-edge-store.md)
 - [A punch zeroes a store that follows an `mprotect`](bugs/punch-zeroes-store-after-mprotect.md)
 - [A punch zeroed a store that followed an `mremap`](bugs/punch-zeroes-store-after-mremap.md)
+- [A purge chooses symbolic links that are in use](bugs/purge-chooses-links-in-use.md)
 - [`msync` gives `EIO` in races with no fault](bugs/races-fail-msync.md)
 - [Silent nodes kept dead masters in office](bugs/rack-loss-stops-farm.md)
 - [A read after a punch gave the old bytes](bugs/read-ahead-outlives-punch.md)
@@ -883,6 +899,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Damage that a SAN did not report was believed](bugs/silent-damage-is-believed.md)
 - [A free lock gives `EINTR` while its master is silent](bugs/silent-master-gives-eintr.md)
 - [A silent path slowed every fencing](bugs/silent-path-delays-fencing.md)
+- [A failed node's proof came 20 s late](bugs/sleeper-holds-up-proof.md)
 - [A slow data connection, a slow path and a slightly slow master were all kept](bugs/slow-data-connection-is-kept.md)
 - [On a slow disk, what a dead node deleted is not freed](bugs/slow-discards-keep-a-left-nodes-space.md)
 - [A rename, write or truncate outlasted 30 s on a slow disk](bugs/slow-disk-outlasts-deadline.md)
@@ -931,8 +948,10 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A `status` that is stalled blames a sound cluster](bugs/stalled-status-blames-cluster.md)
 - [On a device that only an agent fences, a format or a repair that had stood still wrote late](bugs/stalled-tool-cannot-be-fenced.md)
 - [A master that started on an empty etcd got every node fenced](bugs/starting-master-begins-an-era.md)
+- [On a crowded machine, `grow` was fenced](bugs/starved-grow-is-fenced.md)
 - [A starved reader made other nodes' appends fail](bugs/starved-reader-fails-appends.md)
 - [A starved reader saw zeros in place of an append](bugs/starved-reader-sees-zeros.md): a reader that was starved for 3 s saw zeros in place of an append
+- [On a crowded machine, `status` took ten seconds or gave up](bugs/starved-status-is-late.md)
 - [A starved thread that was handed a directory's lock went unnoticed](bugs/starved-thread-is-handed-a-directory.md)
 - [`stat` and `SEEK_END` showed growth that another node's kernel did not have yet](bugs/stat-shows-untold-growth.md)
 - [`statfs` was late just after one that was abandoned](bugs/statfs-after-abandoned-one.md)
@@ -955,6 +974,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A stranger with many addresses could displace a member's handshake](bugs/stranger-displaces-handshake.md)
 - [A stranger could fill the log](bugs/stranger-fills-log.md)
 - [A stranger could take every descriptor](bugs/stranger-takes-descriptors.md)
+- [After root's open under `/proc`, the daemon opened the wrong files](bugs/stray-open-swaps-daemons-files.md)
 - [A node that is out of descriptors is fenced when a stream begins](bugs/stream-without-descriptors-fences-node.md)
 - [A master without etcd could not have a stuck holder fenced](bugs/stuck-holder-without-etcd.md)
 - [A user who blocked its own list of mappings stopped all of another user's changes](bugs/stuck-maps-stop-others-writes.md)
@@ -1033,6 +1053,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node that woke during a repair stopped that repair](bugs/waking-node-stops-repair.md)
 - [SQLite's WAL mode lets a second node in beside a reader who cannot write, and a crash then loses commits](bugs/wal-viewer-lets-second-node-in.md)
 - [A walk found a name that another node had renamed, beside a starved thread](bugs/walk-passes-late-guard.md)
+- [A file that only a watch kept in the kernel missed its new owner and list](bugs/watched-file-keeps-old-owner.md)
 - [A fenced node's write could land, and a failed agent was ignored](bugs/weak-reservations-late-write.md)
 - [A new inode that the disk wiped could look deleted](bugs/wiped-young-inode-looks-deleted.md)
 - [An inode's first witness could not be written on a full pool](bugs/witness-waits-on-full-pool.md)

@@ -1529,7 +1529,7 @@ This is a model's reading, up to 57dd9180. It had written none of these. It ran 
 
 | Change | Why |
 |---|---|
-| `settings_that_do_not_fit_together_are_refused_by_name` refuses a `disk_outage` of 901, where it was 601 | [The limit is now 900](waiting-for-the-disk.md). It was not read independently |
+| `settings_that_do_not_fit_together_are_refused_by_name` refuses a `disk_outage` of 901, where it was 601 | [The limit is now 900](waiting-for-the-disk.md). It was [read independently](checking-hard-mounts-and-the-last-verdicts.md) |
 | `a_line_in_fstab_mounts…` also gives `hard` to one mount | It only adds |
 | P13 and P45 have an exception for a hard mount | That is what the option is for. The default is unchanged |
 
@@ -1543,15 +1543,41 @@ This is a model's reading, up to 57dd9180. It had written none of these. It ran 
 | `tails::checks` records an append before it asks whether that may be early | It follows the code. The verdicts are the same |
 ## With quotas
 
-None of these was read independently.
+A model that wrote none of them [has read](quotas-tried-from-outside.md#the-changed-tests) all but the first, which is its own.
 
 | Change | Why |
 |---|---|
+| `df_and_status_show_a_quota…` leaves the blocks that wait to be freed out of those that files have kept. Its limit is the same | It failed in 1 of 57 runs, with 17,796 blocks in use. Of those 15,761 had left the file, and were on the list of a node that had just unmounted. A block that stays with the file is on no such list, and still fails it |
 | `bad_input`, `snapshots` and `typed-configuration-is-refused` write another cluster's id with all 32 digits | A shorter one is now refused as mistyped, which `bad_input` also checks. Their verdicts are the same |
 | The real tests of quotas allow a block or two less than a round size, and `ENOSPC` from `msync` | They were first written before files had checksums, whose blocks count, and before the record of losses |
+| `repair::use_everything` in the simulator takes the immutable flag away, as root, before it uses an inode | It failed at `decay` seed 4. Damage under a good checksum can set that flag, which is a legal state. The repair now clears one that lies beside meaningless bits, or on a type that cannot have it |
+| `unprivileged` gives `quota` its arguments | It tries every command |
 ## With the end of fosters
 
 | Change | Why |
 |---|---|
 | Three stories in `fosters`, and the two about fosters in `dead_controllers`, are deleted | [What they tested is gone](a-few-warm-hosts.md#why-they-went) |
 | The other two are in `large_farms`. They kill the node that hosts most logs, where they killed the foster | Their limits and checks are the same. The first asserts that this node hosts at least half. Not read independently |
+
+## With stamps that no clock sets
+
+| Change | Why |
+|---|---|
+| `a_stamp_outlasts_writes_and_no_write_hides_a_rollback` writes to its first object while it waits for a stamp there, where it slept | [A rolled-back object gets a stamp only from a write now](bugs/ceph-slow-clock-hides-rollback.md). The objects that it judges are others, and it gains two checks. Not read independently |
+## The independent reading of the last changes to logs and fosters
+
+This is a model's reading. It had written none of these changes.
+
+| Test | Verdict |
+|---|---|
+| `failed-append-reaches-sendfile-late` | Stricter. It shows its bug on 04b9ae2b, and not now |
+| `crashed-host-leaves-old-end` | As strict, for level 16. A commit that is made before its telling, which was its case, now happens only at level 15, where `followed_logs` meets it only by chance |
+| `tails::checks`, and the search of spans' locks | As strict. The first has no append that is recorded and still waits for its commit, which only a story covers |
+| The five deleted stories of fosters | Each needed a foster |
+| `large_farms::a_hosts_death_loses_no_line_and_costs_many_logs_little_more_than_one` | It was weaker, since the dead node had to host only half of the logs that are timed. It now hosts them all again, within the same limit |
+| `large_farms::under_any_faults_no_line_of_logs_that_keep_turning_hot_is_lost_or_moves` | Its checks are the same. The first victim hosts the most logs, where the foster hosted all that were hot |
+## With a longer header in `cluster.toml`
+
+| Change | Why |
+|---|---|
+| `bad_input` expects a mistake in `tls` to be reported on line 9, not 8 | That is where the key now is. The check is as strict. Not read independently |
