@@ -161,6 +161,8 @@ Sending had 13%, the cipher 3%, the FUSE device 8%, the disk 8%, going to sleep 
 
 ## On separate machines
 
+[Later runs](the-farm-on-separate-machines.md) have newer figures, and faults.
+
 **The question.** On one machine the nodes share 32 cores, so its table cannot say whether the design or the processors set the limit. Does the peak hold when each of 96 nodes has its own processors and link? At what rate does something give, and what?
 
 **The peak does not hold. These machines carry 1,000 tasks a second, and at 2,000 the append to the shared log gives, as it does on one machine.** The rate was therefore lowered to find the edge, and never raised.

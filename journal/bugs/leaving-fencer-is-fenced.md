@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "hangs"
-issue = "**A node that unmounts while it replays a dead node's journal can be fenced in place of leaving.** Nothing is lost, but that recovery starts again, and others wait about 2 s longer. Let a fencing end before unmounting."
+issue = "**A node that unmounts can be fenced in place of leaving**, most often while it replays a dead node's journal. Nothing is lost, but that recovery starts again, and others wait about 2 s longer. Let a fencing end before unmounting."
 no_test_yet = "It was found too late for a script. One would be a race: stop the fencer as soon as it logs its replay."
 +++
 
@@ -20,6 +20,12 @@ To see it under `glockworks up`, with four nodes:
 2. Watch the others' logs. Send `SIGTERM` to the daemon that logs `replaying a fenced member's journal`, at once.
 
 It showed in 10 rounds of 36 at ed48f36f, and in 3 of 30 at 64a21240, on an overloaded machine. It showed in none of 12 in which the signal came after `fencing done`. Every file was there afterwards.
+
+### With no replay
+
+[On separate machines](../the-farm-on-separate-machines.md), at 124f3ef7, all of an idle farm's 98 or 99 mounts were unmounted at once, six times. In three of those, 5 nodes in all logged the same two lines in place of `left`.
+Three were fencing nobody, and logged them 0.1 to 0.2 s apart. The other two had just been asked to fence one of those, and had not begun a replay. A master gave `it gave up` or `its process is gone` as the cause.
+Every `umount` succeeded, and `fsck` was clean. There was no fence agent. It was not traced: perhaps any request that is under way, such as a renewal, does what the replay's does below.
 
 ## The cause
 

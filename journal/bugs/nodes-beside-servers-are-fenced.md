@@ -12,7 +12,7 @@ All were on the store's or a master's machine. One was writing 1 GiB, got `EIO`,
 ## The cause
 
 In the same minutes most of the 96 other nodes logged a slow link to the store or to a master. A node on that machine has bad links to every other server, and the others' links to those are good. So it stands out.
-The simulator shows that. The runs themselves were not traced, and have not been repeated.
+The simulator shows that. The runs themselves were not traced. In [later ones with the fix](../the-farm-on-separate-machines.md#healthy-machines), no such node was fenced for its link.
 
 ## The fix
 

@@ -1,0 +1,23 @@
++++
+status = "open"
+class = "hangs"
+issue = "**A farm that is offered several times what its store's link can carry does far less than the link allows, and some calls fail** with `EIO` or `SIGBUS`. Nothing synced is lost. Ease the load until the link is mended."
+no_test_yet = "It was seen once, on 96 separate machines. A test would cap the store's link, and offer the main job at five times what is left."
++++
+
+# A slow link to the store jams the farm
+
+## How it showed
+
+[On separate machines](../the-farm-on-separate-machines.md#with-a-worse-link), at 124f3ef7, the store's host took half of its cores. Two minutes before the run, its bare link had carried 58 MB/s out and 39 in, or about 300 tasks a second.
+96 nodes were offered 1,500 a second for 15 s, with cold caches.
+
+No task ended in the first 8 s, and only 45 a second over the 15. The last ended after 41 s. A bare round trip to the store took 178 ms.
+On 25 nodes, 35 processes failed: 22 with `EIO` on one of two frames, and 13 with `SIGBUS`. The nodes logged `the disk or another node does not answer` for two inodes, and `failing a call, since one behind it is out of time`.
+
+Nobody was fenced, every answer was right, and `fsck` was clean. The longest phase of a task took 36 s, but a phase is several calls, so whether one outlasted 30 s is not known.
+
+## The cause
+
+It has not been traced. Most of the wait was in writing tiles. For each task done there were 642 waits for locks and 121 calls to nodes, against 13 and 17 when the farm keeps up. Few of the tasks that began had ended by then, which raises those counts.
+[An earlier overload](../where-the-time-goes.md#with-a-worse-link-to-the-store) on a bad link looked the same, with 462 locks.
