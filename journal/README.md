@@ -199,6 +199,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Streaming one file](streaming-one-file.md)
 - [Syncing a tile by its pages' locks](syncing-a-tile.md): why release 0.6.0 collapsed at the peak
 - [Telling readers first](telling-readers-first.md): a host tells a log's readers before the append, which ends a wrong answer, and the append's wait for two commits
+- [The farm on separate machines](the-farm-on-separate-machines.md): 96 nodes with their own processors and links: the rate that they carry, and losses of power and partitions at that rate
 - [The first second of a frame](the-first-second-of-a-frame.md): every event of a tile and a publish, and three waits that only a job's start has
 - [The first second, again](the-first-second.md): what a cold node does in its first tasks, and what was cured
 - [The path of a byte](the-path-of-a-byte.md): every copy and checksum between the store's page cache and the kernel; TLS records of our own; what the event loop could still save
@@ -336,6 +337,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A very fast scan can take a node past its memory budget, and a rebuild a master](bugs/scan-exceeds-memory-budget.md)
 - [One bad sector can make the right disk look old, past 224 slots](bugs/shared-ledger-copy-goes-back.md)
 - [A copy between two contended pages may never end if a page takes 0.5 s to come](bugs/slow-copy-between-pages-never-ends.md)
+- [A slow link to the store jams the farm](bugs/slow-link-to-store-jams-farm.md)
 - [A master that was 80 ms late was once not replaced](bugs/slow-master-is-kept.md)
 - [`rm -rf` of thousands of moved directories has taken over a minute](bugs/slow-removal-after-moves.md)
 - [One file that is out of reach holds up a node that rejoins](bugs/slow-reopen-holds-up-node.md)
