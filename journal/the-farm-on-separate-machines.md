@@ -30,7 +30,7 @@ No run had a wrong answer or a hung process, and `fsck` found all six volumes cl
 
 ### The store's link
 
-It was the least steady part, so the store had three machines in turn. Each was replaced for being slow, and every run is below. All 96 nodes called it at once with bare sockets, for 3 s at each size.
+It was the least steady part, so the store had three machines in turn. The first two were replaced for being slow, and every run is below. All 96 nodes called it at once with bare sockets, for 3 s at each size.
 
 | The store's machine | A | B, at first | B, 6 minutes later | C, at first | C, at the end |
 |---|---|---|---|---|---|
@@ -71,7 +71,7 @@ Each column is one run of 15 s.
 
 **Without the shared log it did no better.** One run on C left out that append and the reviews. Offered 2,000, it did 1,241, with a p99 of 10,867 ms. Sleep for a log's lock fell to 1%, and the wait moved to the tile.
 The link carried 275 MB/s out and 184 in, and a bare round trip took 46 ms. The store's host took 1.5 of its cores in that run, against 0.2 in C's others, so it does not show what a better log would gain.
-My guess had been that this run would carry the peak. No run got more than two thirds of C's bare link.
+My guess had been that this run would carry the peak. No run got more than 70% of C's bare link.
 
 ### With a worse link
 
@@ -101,7 +101,7 @@ The times are those of the other nodes' tasks that were due during the fault. Wi
   The second cost almost nothing. With no agent or watchdog, the first wait is as long as the operator takes.
 - **The store's return was slow.** For 6 s after it the farm did under 400 tasks a second, and then about 900, so it never caught up. That run's volume was on a loop device, which could drop unsynced writes but is slower: the typical task took 1 s before the fault. The 6 s were not traced.
 - **The promise of 30 s.** In these runs no phase of a task, and so no call, took over 15.4 s.
-- **What the load cannot see.** It checks what was synced, what another node reads, and every line of the logs. It does not watch the locks' modes, so two holders would show only as a wrong answer.
+- **What the load cannot see.** It checks what was synced, what another node reads, and the lines of the logs, but a killed process may lose its own. It does not watch the locks' modes, so two holders would show only as a wrong answer.
 
 ## Healthy machines
 
