@@ -1563,7 +1563,7 @@ A model that wrote none of them [has read](quotas-tried-from-outside.md#the-chan
 
 | Change | Why |
 |---|---|
-| `a_stamp_outlasts_writes_and_no_write_hides_a_rollback` writes to its first object while it waits for a stamp there, where it slept | [A rolled-back object gets a stamp only from a write now](bugs/ceph-slow-clock-hides-rollback.md). The objects that it judges are others, and it gains two checks. Not read independently |
+| `a_stamp_outlasts_writes_and_no_write_hides_a_rollback` writes to its first object while it waits for a stamp there, where it slept | [A rolled-back object gets a stamp only from a write now](bugs/ceph-slow-clock-hides-rollback.md). The objects that it judges are others, and it gains two checks. It was [read independently](#the-independent-reading-of-the-last-five-changes) |
 ## The independent reading of the last changes to logs and fosters
 
 This is a model's reading. It had written none of these changes.
@@ -1580,4 +1580,16 @@ This is a model's reading. It had written none of these changes.
 
 | Change | Why |
 |---|---|
-| `bad_input` expects a mistake in `tls` to be reported on line 9, not 8 | That is where the key now is. The check is as strict. Not read independently |
+| `bad_input` expects a mistake in `tls` to be reported on line 9, not 8 | That is where the key now is. The check is as strict. It was [read independently](#the-independent-reading-of-the-last-five-changes) |
+
+## The independent reading of the last five changes
+
+This is a model's reading, at 1673dd32. It had written none of these changes, and ran nothing.
+
+| Test | Verdict |
+|---|---|
+| `df_and_status_show_a_quota…` (f81714ba) | As strict about what it names: `fsck` counts as pending only what a slot lists, so a block that stays with the file still fails the same limit. **Looser in one way:** it no longer shows that those blocks are freed, so a list that never drained would pass. The old test asked for that by the unmount, which nothing promises. The simulator's `check_only_counts_stay` requires that none is pending, but no real test of a refused mapping does |
+| `a_stamp_outlasts_writes_and_no_write_hides_a_rollback` (1b2e967b) | Stricter. The wait writes only to object 0, and still ends only once reads go past librbd. Objects 1 and 2 are judged as before. The first new check refuses a time that the old code took for a stamp. As before, the check after the rollback also passes if there is no stamp at all |
+| `large_farms::a_hosts_death_loses_no_line…` (b7e017c6) | As strict as the foster's story. The dead node hosts all 100 logs that are timed, which is now asserted, and the 500 ms and the contents are the same. It may host up to 100 more that are not timed. The assertion comes two rounds of appends before the kill |
+| `bad_input`'s line 9 | As strict. `tls` is on line 9 of the template |
+| The allocator's `contents_survive_growing_shrinking_and_changing_threads` | Stricter. Its blocks still go from a loop to a thread and back, with the same checks. That thread now frees into the arena while the owner takes from it, and the test asserts that the arena is used. That the churn outgrows the arena is only a comment, so the owner's fall back on the system is not certain to be run |

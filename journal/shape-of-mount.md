@@ -86,6 +86,31 @@ So `census` has the lists, the choice of suspects in a crowd, and the pacing, an
 | `locks` | It drops the arrow that marks a waiter, which is all that we look for. Read in its source |
 | `mountinfo` | It takes text, and a mount point is bytes. Read in its source |
 
+## A newcomer's walk
+
+A model that had written none of this followed three requests through the source at 1673dd32, with ARCHITECTURE.md as its guide. It only read.
+
+**It could follow each, but none without going back and forth.** The named fields work: `self.hosts` or `self.gate` always said which folder to open, and every module that the guide names exists. But a type's methods are spread over many files, so the last step is a search.
+
+| Request | How it went |
+|---|---|
+| A lookup | The guide had no walk for it. `fs`'s half reads from top to bottom in one file. `mount`'s does not |
+| An append | The guide's steps were right, but left out the groups, and the files of `Site::append` and of the telling. It took three searches |
+| A fault | The hardest. The guide began in `fs`, and did not say where the call to the host is made or served |
+
+The guide now has those. The worst places remain:
+
+| Place | Why |
+|---|---|
+| `Hosts::host`, in `fs::hot::server` | 80 lines decide when each answer may leave. The work's results come back through `Cell`s of `Site`, `may_be_early` is set in three places, and a commit of 0 means "early" |
+| `look_up`, in `mount::names::requests` | A loop of 150 lines with six variables of state. The usual case is its start and its end, with the races between them. Its handler is in `file_handles`, two wrappers away |
+| `lock_and_fill`, in `fs::calls::data::fill` | `expose_stores` is called in four places on the way, and `prepare_to_change` in two. `wanted` is a count, a range and then bytes. A fault's one call is in `fs::hot::losses`, where nobody would look |
+| `Site` | Its methods are in about a dozen files. An append's telling is in `Site::transact`, and shows only as a retry |
+| `place_write`, in `mount::pages::appends` | A plain append is one arm, deep in 90 lines about rings and long writes. The table at the file's top does help |
+| `Session::dispatch` | About 100 lines of guards come before the `match` that a reader wants |
+
+`Call` and `Names` each mean one thing in `mount` and another in `fs`, and `hot::appends` and `pages::appends` do different jobs.
+
 ## Not done
 
 `kernel::Thread`, requests as free functions that need a permit to reply, the folders `serve`, `recall` and `guards`, the split of `fs::hot` and of `Operations`, and one guard for an instruction that needs several pages.
