@@ -145,6 +145,8 @@ impl Checker<'_> {
             Met::Item(key, value) if ItemKind::of(key) == Some(ItemKind::Extent) => {
                 self.claim_pending(slot_inode, extents::decode(key.number, value).run());
             }
+            // A file's sums are cut off in branches too. They point at no block.
+            Met::Item(key, _) if ItemKind::of(key) == Some(ItemKind::Sums) => {}
             Met::Item(..) => {
                 let description = "one of its offcuts has more than extents in it";
                 self.inode_problem(ProblemClass::Contents, slot_inode, description);
