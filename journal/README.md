@@ -582,6 +582,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A machine shows old pages for a second, and believes an old reply](bugs/frozen-machine-stale-mapping.md)
 - [A pause that fenced nobody failed a read](bugs/frozen-read-is-failed.md)
 - [A store whose disk had stopped got the one busy node fenced](bugs/frozen-store-disk-fences-writer.md)
+- [`fsck` called a volume damaged while a deleted file's checksums waited to be freed](bugs/fsck-calls-freed-sums-damage.md)
 - [`fsck` checked an old copy of the store's folder, and called the volume clean](bugs/fsck-checks-leftover-store.md)
 - [A node from fstab could not find its fence agent](bugs/fstab-mount-finds-no-agent.md)
 - [`fsync` succeeded for a file whose changes a crashed node had lost](bugs/fsync-hides-crash.md)

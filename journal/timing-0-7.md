@@ -110,3 +110,33 @@ The killed node ran about 42 processes, and the five errors that the load printe
 ## Not timed
 
 The fixes after a6c58a26, among them [the commit at an opener's close](bugs/openers-close-commits-nothing.md), and the counts that are committed in `guide/`.
+
+## After the log, the first second and huge pages
+
+**The farm now has a little room at the peak, so a busy host no longer tips it over. It is still only level with 0.5.0, and every aim is missed.** The method is as above, and every answer was right.
+Each newer build had fresh counts. Compare only within a pair of columns.
+
+| | 04b9ae2b | cdb7f129 | Ratio | 0.5.0 | 1ac9e982 | Ratio (aim) |
+|---|---|---|---|---|---|---|
+| **The peak:** missed | 1,505, 0, 0 | 0, 0, 0 | | 0, 0, 0 | 0, 0, 0 | |
+| Median, ms | 1,456, 502, 125 | 55, 60, 71 | 0.12 | 163, 43, 43 | 63, 50, 71 | 1.47 |
+| p99, ms | 7,184, 1,791, 963 | 636, 363, 213 | 0.20 | 806, 262, 278 | 352, 322, 533 | 1.27 (0.25) |
+| Processor ms a task | 16.2, 12.8, 12.4 | 11.8, 11.8, 11.4 | 0.92 | 14.1, 12.0, 12.0 | 11.7, 11.7, 11.9 | 0.98 (0.65) |
+| **Flat out:** tasks/s | 1,922, 1,766, 2,157 | 2,111, 2,220, 2,259 | 1.16 | 2,217, 2,491, 2,307 | 2,177, 2,487, 2,261 | 0.98 (1.5) |
+| **One directory:** creates/s | 42,142, 44,408, 48,639 | 47,784, 50,873, 50,256 | 1.13 | 44,092, 41,415, 41,845 | 47,627, 57,272, 51,968 | 1.24 (2) |
+| Longest, ms | 278, 1,052, 783 | 855, 304, 262 | 0.39 | 102, 141, 304 | 907, 322, 421 | 2.99 |
+| **One log:** appends/s | 29,301, 26,806, 36,733 | 33,107, 32,411, 33,333 | 1.13 | 31,261, 35,672, 34,656 | 32,640, 34,514, 29,720 | 0.94 (3) |
+| Seconds waited for the host, in all of a run | 89, 144, 23 | 245, 77, 117 | | 50, 13, 13 | 35, 9, 36 | |
+
+cdb7f129's runs had more loads after these, so their last row covers a longer time. The first pair's machine had a busy host, which flatters the ratio of 0.20. On a quieter one, 04b9ae2b and 9c5992cc, which lacks the log's change, gave:
+
+| | 04b9ae2b | 9c5992cc |
+|---|---|---|
+| The peak: p99, ms | 11,193 (a busy host; 5,713 missed), 433, 247 | 304, 295, 184 |
+| Median, ms | 3,431, 108, 83 | 55, 49, 47 |
+| Processor ms a task | 17.0, 12.1, 12.2 | 11.6, 11.3, 11.6 |
+| Flat out | 1,604, 2,030, 2,362 | 2,270, 2,407, 2,351 |
+
+- **[Telling readers first](telling-readers-first.md) shows no gain at full size on one machine,** though it cut an append's calls by two thirds. 9c5992cc is as good without it. The two did not run in turn.
+- **Gains side by side did not add up.** Huge pages and the bytes' path each saved about 4% on a few nodes. All together, a task costs 5 to 8% less.
+- The same load on the machine's own disk, flat out, did 3,345, 3,664 and 2,199 tasks a second beside cdb7f129. So the farm has two thirds of a local disk's capacity, and the aim is twice.

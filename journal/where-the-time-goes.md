@@ -277,3 +277,30 @@ The script needs a load that writes a line for each task, and `glockworks bench 
 486a513
 >     rows = shared<Row>(MOST_ROWS), row_count = shared<std::atomic<u64>>(1);
 ```
+
+## On one machine, at 04b9ae2b
+
+This was made before choosing what to change next, and not again after it. The host took 10 and 3% of the cores. Every answer was right, and single figures are the second run's.
+
+**The first two seconds set the p99.** In the second run it was 723 ms in those, and 52 to 153 in each later tenth. In the first run, tiles and appends also backed up while the host was busy.
+
+| | Two runs | The limit |
+|---|---|---|
+| A typical task, ms | 107, 42 | 6.3 |
+| p99, ms | 983, 486 | 18 |
+| Processor, ms a task | 10.7, 10.0 | 2.7 |
+
+| Phase, ms | Typical | p99 | Mean in the slowest 1% |
+|---|---|---|---|
+| Behind earlier tasks | 0.1 | 64 | 114 |
+| Search | 0.1 | 19 | 14 |
+| Textures | 4.3 | 74 | 52 |
+| Tile | 14.9 | 149 | 184 |
+| Publish | 6.0 | 65 | 56 |
+| Append | 10.9 | 186 | 171 |
+
+A task has 66 FUSE requests, 84 wakes, 10.6 calls to hosts, 18 lock requests and 6.6 reads. Its 10 ms are the nodes' loops 6.2, the load 2.1, the store 1.2 and the masters 0.2.
+Of all busy time, the nodes' own code was 31%, their replies to the kernel 9%, sending 7%, `epoll` 4.5% and `/proc` 3%. The load spent 4% waking the nodes.
+
+**What stands in the way.** No one part is over a few percent: see [reading](what-is-left-in-reading.md), [bytes](the-path-of-a-byte.md) and [a frame's first second](the-first-second-of-a-frame.md). The cost goes with the 84 wakes, each on cold caches.
+So the aims need fewer wakes, or cheaper ones. FUSE over `io_uring` halved the floor, but needs a setting that is off by default and state that threads share, and has not been tried.
