@@ -230,3 +230,23 @@ No real power controller has been driven. `"agent"` ran under load with a script
 
 `make test` runs the conformance tests on the block store, loop devices and a model of an array. To run them on a
 spare volume of your own array, see `crates/disk/tests/real_device.rs`.
+
+## Overload and size, at release 0.5.0 and before
+
+The figures are of release 0.5.0 or earlier commits: f5e8b610, unless another is named.
+
+Freezing the busiest host cost 10.1 s in one run.
+
+Offered eight times the peak for 10 s, one run of c27a177c did 1,836 tasks a second, with no error. Flat out, that machine had just done 1,936.
+
+1,000 mounts came up on the machine in 9.7 s. With one process on each, `hotdir` made 20,486 creates a second, at 1.13 ms each.
+In two runs of 0ff394b5, an idle one cost 0.15% of a core. At the same total rate, a task, a create and an append cost 1.9, 2.6 and 2.2 times what they do on 96 nodes. When a quarter were killed at once, the longest task took 4.0 s.
+
+## Streaming, before release 0.5.0
+
+One file of 3,000 MiB, by `fio --bs=1M --end_fsync=1`, twice, in a build of about commit 01ce14b6 without guidance.
+
+| MiB/s | One node | The store's own disk |
+|---|---|---|
+| Writing | 1,225 and 1,136 | 2,240 and 2,308 |
+| Reading, on another node | 1,291 and 1,171 | 2,216 and 2,381 |

@@ -140,3 +140,17 @@ cdb7f129's runs had more loads after these, so their last row covers a longer ti
 - **[Telling readers first](telling-readers-first.md) shows no gain at full size on one machine,** though it cut an append's calls by two thirds. 9c5992cc is as good without it. The two did not run in turn.
 - **Gains side by side did not add up.** Huge pages and the bytes' path each saved about 4% on a few nodes. All together, a task costs 5 to 8% less.
 - The same load on the machine's own disk, flat out, did 3,345, 3,664 and 2,199 tasks a second beside cdb7f129. So the farm has two thirds of a local disk's capacity, and the aim is twice.
+
+### Our own load
+
+`bench render` had not been timed at full size. I first took its figures for a regression, perhaps of `statx`, which only it calls. It is not one: in turn, it is better than before, and simply costs more than the outside load. **Why is not known,** and it is a load that nothing was tuned to.
+
+| The peak by `bench render` | 04b9ae2b | cdb7f129 |
+|---|---|---|
+| Tasks/s | 1,367, 1,814, 1,890 | 1,754, 1,946, 1,977 |
+| Median, ms | 7,546, 1,204, 651 | 1,013, 390, 361 |
+| p99, ms | 16,232, 4,639, 2,181 | 5,457, 1,081, 1,009 |
+
+On the busier machine above, cdb7f129 did 1,319, 1,706 and 1,730, with a p99 of 7 to 15 s and 139 tasks missed in one run. Flat out, on the same farm just afterwards, it did 912, 1,127 and 1,240.
+
+Through one killed node, master and store, the outside load on cdb7f129 missed nothing and was right. The longest tasks took 0.7, 0.6 and 6.6 s.
