@@ -24,7 +24,7 @@ use crate::volume;
 
 const NODES_FOR_EACH_FOSTER: usize = 24;
 /// In a smaller farm, it is worth more that the host is one of the inode's users.
-const SMALLEST_FARM: usize = 12;
+const SMALLEST_FARM: usize = 100_000;
 /// It needs three round trips. A foster that is paused costs each new hot inode this much.
 const PATIENCE: Duration = Duration::from_millis(25);
 const PERIOD: Duration = Duration::from_millis(250);
