@@ -29,7 +29,7 @@ impl Default for Settings {
             memory_bytes: 256 << 20,
             far_round_trip: Duration::from_micros(250),
             zone_pages: 1 << 14,
-            creates_in_a_storm: 5000,
+            creates_in_a_storm: u32::MAX,
             stretch_pages: 1 << 12,
             snapshot_time: None,
         }
