@@ -608,6 +608,15 @@ class Run:
     def create(s, flags: list[str]) -> tuple[int, str]:
         return s.gw("up", s.c, "--nodes", str(s.plan["nodes"]), *flags)
 
+    def disturb(s) -> bool:
+        """The faults, while the clients work. Returns whether the cluster has recovered from them all."""
+        ok, stop = True, now() + s.a.seconds
+        while ok and now() < stop:
+            sleep(min(s.r.uniform(.7, 2.5), max(stop - now(), 0)))
+            if s.a.binary != "local" and s.plan["faults"] != "none" and now() < stop - 1:
+                ok = s.episode()
+        return ok
+
     def go(s):
         p, real = s.plan, s.a.binary != "local"
         if os.path.exists(p["record"]):
@@ -638,13 +647,9 @@ class Run:
         while len(os.listdir(p["record"])) < s.cid and now() < p["start"] + 30:
             sleep(.05)
         s.a.disk and s.save()
-        ok, stop = True, now() + s.a.seconds
         s.a.far and threading.Thread(target=s.slow, args=(dict(what=[]), "store", [], s.a.seconds, 4)).start()
         (mourner := threading.Thread(target=s.mourn, daemon=True)).start()
-        while ok and now() < stop:
-            sleep(min(s.r.uniform(.7, 2.5), max(stop - now(), 0)))
-            if real and p["faults"] != "none" and now() < stop - 1:
-                ok = s.episode()
+        ok = s.disturb()
         open(p["stop"], "w").close(), mourner.join()
         s.wait(45)
         s.a.far and s.facts["notes"].insert(0, f"{s.reads_from_peers()} reads from peers")
@@ -732,6 +737,9 @@ if __name__ == "__main__":
         ap.add_argument("--tight", action="store_true", help="a tenth of the volume is free, so that each fault on a hole takes its room at once")
         ap.add_argument("--agent", action="store_true", help="nodes are mounted by the helper, on machines whose power a mock fence agent cuts")
         ap.add_argument("--device", type=int, choices=[512, 4096], help="as --agent, on loop devices with sectors of this size")
+        ap.add_argument("--upgrade-from", help="as --agent, on a farm of this earlier program, which is upgraded meanwhile")
+        ap.add_argument("--steps", default="manual", help="of the upgrade: one of the ORDERS in src/upgrade.py, or a list like them")
         a = ap.parse_args()
         from farm import Farm
-        (Farm if a.agent or a.device else Run)(a).go()
+        from upgrade import Upgrade
+        (Upgrade if a.upgrade_from else Farm if a.agent or a.device else Run)(a).go()

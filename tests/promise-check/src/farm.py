@@ -50,23 +50,27 @@ class Farm(Run):
     def create(self, flags: list[str]) -> tuple[int, str]:
         status, said = super().gw("up", self.c, "--nodes", "0", *flags)
         assert status == 0, said
-        self.orders.mkdir()
-        os.environ["AUDIT_ORDERS"] = str(self.orders)
         for helper in "mount", "umount":
             os.symlink(self.a.binary, f"{self.dir}/{helper}.glockworks")
+        self.add_machines()
+        for name in self.nodes:
+            self.configure(name)
+        self.config = self.configure("server")
+        if self.a.device:
+            status, said = self.gw("format")
+            assert status == 0, said
+        return self.gw("up", self.c)
+
+    def add_machines(self) -> None:
+        self.orders.mkdir()
+        os.environ["AUDIT_ORDERS"] = str(self.orders)
         output("mount", "--bind", "--make-shared", f"{self.c}/mnt", f"{self.c}/mnt")
         block = self.read("store", "ip").rsplit(".", 2)[0]
         for number, name in enumerate(self.nodes):
             self.machines.append(machine := Machine(self.dir, number, f"{block}.100.{number + 1}"))
             os.mkdir(machine.mount_point)
             Path(f"{self.c}/run/{name}.ip").write_text(machine.address)
-            self.configure(name)
-        self.config = self.configure("server")
-        if self.a.device:
-            status, said = self.gw("format")
-            assert status == 0, said
         threading.Thread(target=self.control_power, daemon=True).start()
-        return self.gw("up", self.c)
 
     def configure(self, name: str) -> str:
         text = Path(f"{self.c}/cluster.toml").read_text()

@@ -23,6 +23,7 @@ class Machine:
     def __init__(self, folder: str, number: int, address: str) -> None:
         self.folder, self.number, self.address = folder, number, address
         self.name, self.mount_point = f"node-{number}", f"{folder}/cluster/mnt/{number}"
+        self.programs = folder  # has the mount helpers
         self.switch = threading.RLock()  # held while the machine boots or loses its power
         self.keeper: sp.Popen[bytes] | None = None  # keeps the namespace for as long as there is power
         self.namespace = ""
@@ -65,7 +66,7 @@ class Machine:
             if not self.keeper:
                 self.boot()
             assert self.keeper
-            command = ["nsenter", "-m", "-t", str(self.keeper.pid), f"{self.folder}/{name}.glockworks", *words]
+            command = ["nsenter", "-m", "-t", str(self.keeper.pid), f"{self.programs}/{name}.glockworks", *words]
             helper = sp.Popen(command, stdout=sp.PIPE, stderr=sp.STDOUT, text=True)
             with contextlib.suppress(OSError):  # until it has arrived, a cut of the power would miss it
                 while helper.poll() is None and os.readlink(f"/proc/{helper.pid}/ns/mnt") != self.namespace:
