@@ -301,7 +301,9 @@ class Farm(Run):
         self.complete(e, machine, "umount -f", machine.helper("umount", "-f", machine.mount_point))
 
     def f_remount(self, e: Episode, r: Random) -> None:
-        machine = self.bystander(e, r)
+        self.remount(e, self.bystander(e, r), r)
+
+    def remount(self, e: Episode, machine: Machine, r: Random) -> None:
         with self.vacated(machine, r):
             self.complete(e, machine, "remount", machine.mount("remount,ro"))
             touch = sp.run(["timeout", "-s9", "35", "touch", f"{machine.mount_point}/w/h0"], capture_output=True, text=True)

@@ -9,6 +9,7 @@ import re
 import shutil
 import signal
 import subprocess as sp
+import sys
 from pathlib import Path
 from random import Random
 
@@ -17,24 +18,48 @@ from farm import Episode, Farm, output
 
 # Each word is a `step_` method, with its arguments after colons. `new` and `old` install that release, and restart what they name.
 ORDERS = {
-    # docs/upkeep.md
-    "manual": "new:master-0 new:master-1 new:master-2 new:store new:node-0 new:node-1 benches new:node-2 new:node-3 raise features",
-    "backwards": "new:node-3 new:node-2 commands new:node-1 new:node-0 new:store new:master-2 new:master-1 commands new:master-0 raise features",
-    # Only the last machine goes forward for good. `back` ends with the earlier release's fsck.
+    # As docs/upkeep.md says.
+    "manual": "new:master-0 new:master-1 new:master-2 new:store new:node-0 new:node-1 mappers benches new:node-2 new:node-3 raise features",
+    # The nodes first, with each release's commands against the mixed farm.
+    "reverse": "new:node-3 install:node-2 remount:node-2 new:node-2 commands new:node-1 new:node-0 new:store "
+               "new:master-2 new:master-1 commands new:master-0 raise features",
+    # All but the last step, and then undone. The earlier release checks the volume.
     "back": "new:master-0 new:master-1 new:master-2 new:store new:node-0 new:node-1 new:node-2 new:node-3 benches "
             "old:master-0 old:node-0 old:store old:node-1 old:master-1 old:master-2 old:node-2 old:node-3",
-    # A daemon that crashes after an installation is started again as the installed release.
-    "kills": "new:master-0 kill:master-1 kill:master-0 new:node-0 new:node-1 kill:node-0 kill:node-2 install:node-2 kill:node-2 "
+    # Each release replays the other's journals. A daemon that crashes comes back as the release that is installed.
+    "kills": "new:master-0 kill:master-1 kill:master-0 new:node-0 kill:node-0 new:node-1 install:node-2 kill:node-2 "
              "install:store kill:store new:master-1 new:master-2 off:node-1 off:node-3 new:node-3 raise kill:node-0 features",
-    # The last machine is switched off in the middle of its work, and misses the upgrade.
+    # One machine loses its power in the middle of its work, and misses the upgrade.
     "straggler": "new:master-0 new:master-1 new:master-2 new:store new:node-0 new:node-1 new:node-2 miss:node-3 features",
 }
 BLOCK = "127.77"
+COUNT_IN_TURN = """
+import fcntl, mmap, os, sys, time
+files, counter = [os.open(path, os.O_RDWR | os.O_CREAT) for path in sys.argv[1:]], os.getpid()
+if not os.fork():
+    while os.getppid() == counter:
+        for file in files[:2]:
+            os.pwrite(file, b"hot", 1 << 20)
+        time.sleep(.01)
+    os._exit(0)
+time.sleep(.5)
+pages = []
+for file in files:
+    fcntl.flock(file, fcntl.LOCK_SH)
+    pages.append(mmap.mmap(file, 4096))
+for page in pages * 5:
+    page[0] += 1
+assert pages[0][0] == 5 * len(pages), pages[0][0]
+"""
 CEPH = "mon-0,mon-1,mon-2,mgr-0,osd-0,osd-1,osd-2"
 
 
 class Servers(Run):
     """What `up` and `down` would do for the store, etcd and the masters. Each has a folder with its program and its configuration."""
+
+    def __init__(self, arguments: argparse.Namespace) -> None:
+        super().__init__(arguments)
+        self.daemons: dict[str, sp.Popen[bytes]] = {}
 
     def servers(self) -> list[str]:
         return self.etcds + ["store"] * (not self.a.ceph) + self.masters
@@ -43,11 +68,13 @@ class Servers(Run):
         return f"{self.c}/{name}/glockworks"
 
     def start(self, name: str) -> None:
+        if last := self.daemons.get(name):
+            last.wait()  # until its last thread has ended, it has the port
         role, _, index = name.partition("-")
         command = [self.program(name), role, "--config", f"{self.c}/{name}"]
         command += ["--index", index] * bool(index) + ["--data", f"{self.c}/{name}/data"] * (role == "etcd")
         with open(f"{self.c}/log/{name}.log", "a") as log:
-            daemon = sp.Popen(command, stdout=log, stderr=log, start_new_session=True)
+            daemon = self.daemons[name] = sp.Popen(command, stdout=log, stderr=log, start_new_session=True)
         Path(f"{self.c}/run/{name}.pid").write_text(str(daemon.pid))
 
     def stop(self, name: str) -> None:
@@ -144,7 +171,7 @@ class Upgrade(Farm, Servers):
     def render(self, mounts: list[str], seconds: int) -> sp.Popen[str]:
         """Returns once the main job is at work."""
         self.renders += 1
-        command = [self.releases["new"], "bench", "render", "--seconds", str(seconds), "--textures", "32", "--rate", "60",
+        command = [self.releases["new"], "bench", "render", "--seconds", str(seconds), "--textures", "32", "--procs", str(2 * len(mounts)),
                    "--seed", str(self.renders), "--json", *(f"{mount}/w" for mount in mounts)]
         os.makedirs(f"{mounts[0]}/w", exist_ok=True)
         job = sp.Popen(command, stdout=sp.PIPE, stderr=sp.STDOUT, text=True)
@@ -197,8 +224,19 @@ class Upgrade(Farm, Servers):
         self.a.binary = self.releases["old"]
         self.restart(e, "old", name)
 
+    def step_wait(self, _e: Episode) -> None:
+        """Lets the farm work as it is. Nothing may get stuck."""
+        for _ in range(10):
+            sleep(1)
+            status, said = self.gw("locks")
+            if status == 3:
+                self.trouble("something is stuck", said + self.gw("top")[1])
+
     def step_install(self, _e: Episode, name: str) -> None:
         self.install("new", name)
+
+    def step_remount(self, e: Episode, name: str) -> None:
+        self.remount(e, self.machine(name), Random(self.r.random()))
 
     def step_kill(self, e: Episode, name: str) -> None:
         if name in self.nodes:
@@ -222,7 +260,7 @@ class Upgrade(Farm, Servers):
             sleep(.2)
         self.step_raise(e)
         refusal = machine.mount().communicate(timeout=30)[0]
-        if "install the cluster's release on this machine" not in refusal:
+        if not re.search("install (the cluster's|a later) release", refusal):
             self.trouble("the earlier release is not refused", refusal)
         self.install("new", name)
 
@@ -233,6 +271,14 @@ class Upgrade(Farm, Servers):
     def step_benches(self, _e: Episode) -> None:
         for bench in "append", "hotdir":
             self.expect("new", f"bench {bench} --seconds 2 " + " ".join(f"{mount}/w" for mount in self.plan["mounts"]))
+
+    def step_mappers(self, _e: Episode) -> None:
+        """The nodes count in turn in a mapped file that each has locked, as LMDB's users do. The first two keep it hot, so one of them is its host."""
+        for first in 0, 2:
+            paths = [f"{machine.mount_point}/w/counter-{self.renders}-{first}" for machine in self.machines[first:] + self.machines[:first]]
+            counting = sp.run(["timeout", "--foreground", "-s9", "20", sys.executable, "-c", COUNT_IN_TURN, *paths], capture_output=True, text=True)
+            if counting.returncode:
+                self.trouble("the mappers of a locked file fail", f"{paths[0]}: status {counting.returncode} {counting.stderr[-500:]}")
 
     def step_commands(self, _e: Episode) -> None:
         """Each release's commands, while the farm is mixed."""

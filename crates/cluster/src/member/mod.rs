@@ -449,13 +449,15 @@ impl Member {
     }
 
     /// The handler is called only for live members, in each one's order. Its futures run
-    /// concurrently. Calls that come before this wait for it.
-    pub fn serve(&self, handler: CallHandler) {
-        if !self.core.life.is_over() {
-            self.core.calling.calls.handler.replace(Some(handler));
-            self.core.life.announce();
-            self.core.life.tasks.spawn(Rc::clone(&self.core.calling).greet_older_members());
+    /// concurrently. Calls that come before this wait for it. Returns the one that it replaces.
+    pub fn serve(&self, handler: CallHandler) -> Option<CallHandler> {
+        if self.core.life.is_over() {
+            return None;
         }
+        let replaced = self.core.calling.calls.handler.replace(Some(handler));
+        self.core.life.announce();
+        self.core.life.tasks.spawn(Rc::clone(&self.core.calling).greet_older_members());
+        replaced
     }
 
     pub fn counters(&self) -> ClientCounters {

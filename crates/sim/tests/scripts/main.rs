@@ -13,6 +13,7 @@ mod crowds;
 mod dead_controllers;
 mod deputies;
 mod directory_locks;
+mod earlier_hosts;
 mod economy;
 mod followed_logs;
 mod followers;
