@@ -69,7 +69,12 @@ pub(crate) fn start_serving(reaper: &Rc<Reaper>) {
                     reaper.hosts.hear_of_commit(inode, series, size);
                     return Bytes::new();
                 }
-                (Some(reaper), Ok(Message::Shrunk(inode))) => {
+                (Some(reaper), Ok(news @ (Message::Shrunk(inode) | Message::TakenBack(inode)))) => {
+                    if let (Message::Shrunk(_), Some(state)) =
+                        (news, reaper.locks.inodes.get(inode))
+                    {
+                        state.note_shrink();
+                    }
                     reaper.locks.upper.review_size(inode).await;
                     return encode(&reaper.locks.upper.is_watching(inode));
                 }

@@ -74,6 +74,10 @@ impl Queue {
         Ticket(Rc::clone(&self.0), number)
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.present.borrow().is_empty()
+    }
+
     pub(crate) async fn until_all_so_far_have_left(&self) {
         let Line { issued, present, shortened } = &*self.0;
         let later = issued.get();

@@ -19,6 +19,7 @@ use crate::interface::{
     SizeHold,
 };
 use crate::node::patient;
+use crate::peers::messages::Message;
 use crate::setback::{Attempt, Setback};
 use crate::volume::View;
 use crate::volume::attributes::{apply, attributes_of, now, sets_a_date};
@@ -181,6 +182,9 @@ impl Calls {
         });
         let (old_size, attributes) = changed.await?;
         self.note_swept(inode);
+        if attributes.size < old_size {
+            held.state.note_shrink();
+        }
         let mut watchers = self.sizes.watchers(&held.state).members();
         watchers.retain(|&watcher| watcher != self.node.member.incarnation());
         // A truncate can only clear set-id bits, and must not wait for every node.
@@ -202,7 +206,9 @@ impl Calls {
     pub(crate) async fn announce(&self, inode: InodeId, audience: &Audience) -> Attempt<()> {
         match audience {
             Audience::Nobody => Ok(()),
-            Audience::Watchers(watchers) => self.sizes.announce_shrink(inode, watchers).await,
+            Audience::Watchers(watchers) => {
+                self.sizes.announce_lower_size(inode, watchers, Message::Shrunk).await
+            }
             Audience::Acquaintances(class) => self.peers.announce_protection(inode, *class).await,
         }
     }

@@ -11,7 +11,7 @@ use glockworks_cluster::Incarnation;
 use glockworks_runtime::{Instant, now, sleep_until, yield_now};
 use tokio::sync::{Mutex, oneshot};
 
-use super::{Answer, Serial, Work};
+use super::{Answer, End, Serial, Work};
 use crate::peers::watchers::Watchers;
 use crate::volume::Storage;
 
@@ -54,7 +54,12 @@ pub(super) struct Gathering {
 
 impl Gathering {
     pub(super) fn join(&self, caller: Incarnation, until: Instant, work: &Work) -> Part {
-        let &Work::Append { ref data, only_at: None, drop_privileges, serial: Some(serial) } = work
+        let &Work::Append {
+            ref data,
+            end: End::Anywhere | End::AtLeast(_),
+            drop_privileges,
+            serial: Some(serial),
+        } = work
         else {
             return Part::Alone;
         };

@@ -7,7 +7,7 @@ use glockworks_cluster::{Holder, Mode};
 use glockworks_runtime::now;
 
 use super::appends::offsets_before;
-use super::{Answer, Serial, Site};
+use super::{Answer, End, Serial, Site};
 use crate::interface::{Error, PAGE_BYTES};
 use crate::setback::{Attempt, Setback};
 use crate::volume::contents::{Segment, write_segment};
@@ -39,7 +39,7 @@ impl Site<'_> {
     pub(super) async fn append(
         &self,
         data: &Bytes,
-        only_at: Option<u64>,
+        end: End,
         drop_privileges: bool,
         serial: Option<Serial>,
     ) -> Attempt<u64> {
@@ -74,7 +74,13 @@ impl Site<'_> {
                 if change.inode(inode)?.size != offset {
                     return Err(Setback::Changed.into());
                 }
-                if only_at.is_some_and(|end| end != offset) {
+                let is_in_place = match end {
+                    End::Anywhere => true,
+                    End::At(end) => offset == end,
+                    // The appends of a group race each other.
+                    End::AtLeast(end) => offset >= end || !followers.is_empty(),
+                };
+                if !is_in_place {
                     return Err(Error::Misplaced.into());
                 }
                 write_segment(change, inode, &segment)?;

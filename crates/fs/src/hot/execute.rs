@@ -148,8 +148,8 @@ impl<'a> Site<'a> {
             Work::Deliver(delivery) => Box::pin(self.receive(delivery)).await,
             Work::Collect => Box::pin(self.collect()).await,
             Work::Read { offset, length } => self.read(*offset, *length).await.map(Answer::Bytes),
-            Work::Append { data, only_at, drop_privileges, serial } => {
-                self.append(data, *only_at, *drop_privileges, *serial).await.map(Answer::Offset)
+            Work::Append { data, end, drop_privileges, serial } => {
+                self.append(data, *end, *drop_privileges, *serial).await.map(Answer::Offset)
             }
             Work::Reread { offset, length } => {
                 Box::pin(self.read_exactly(*offset, (*length).into())).await.map(Answer::Bytes)

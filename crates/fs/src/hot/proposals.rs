@@ -7,22 +7,26 @@
 //! - Whatever could show the old end waits for the outcome: a description, and a fill of the last page.
 //! - A size that does not come true is taken back as a shrink is, under the inode's lock.
 //! - A watcher that misses that learns it from its next description. See [`super::last_seen`].
+//! - Until then, [no call goes by it](super::told_sizes).
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use glockworks_cluster::Mode;
-use glockworks_runtime::{now, sleep};
+use glockworks_runtime::{now, sleep, timeout};
 
 use super::{Hosts, Site};
 use crate::coherence::InodeState;
 use crate::interface::{Error, InodeId};
+use crate::peers::messages::Message;
 use crate::peers::watchers::{Watchers, Whom};
 use crate::setback::Attempt;
 use crate::signal::Ticket;
 
 /// Most changes that are given up are sent again within this time, and then make the size true.
 const PATIENCE: Duration = Duration::from_millis(100);
+/// A node that is leaving waits no longer for that. Only `FIONREAD` goes by a size that is left.
+const LONGEST_FAREWELL: Duration = Duration::from_secs(4);
 
 /// A size that a change is waiting to give its file. Drop it when the change has been made or given up.
 pub(super) struct Proposal {
@@ -46,8 +50,9 @@ impl Drop for Proposal {
             return self.watchers.end_proposal(size);
         }
         let (this, watchers) = (Rc::clone(&self.hosts), Rc::clone(&self.watchers));
-        let ticket = self.ticket.take();
+        let (ticket, duty) = (self.ticket.take(), this.sizes.taking_back.join());
         self.hosts.node.tasks.spawn(async move {
+            let _duty = duty;
             // A size that is still on its way would uncover the zeros in a last page that went out now.
             this.sizes.tell_watchers(inode, &watchers, size, Whom::Readers).await;
             watchers.end_proposal(size);
@@ -79,6 +84,14 @@ impl Hosts {
         Ok(deferred.last_seen.is_in_doubt())
     }
 
+    /// For a node that is leaving, since no recovery will follow. Returns whether there was any size to take back.
+    pub(crate) async fn finish_taking_back(&self) -> bool {
+        let sizes = &self.sizes.taking_back;
+        let had_any = !sizes.is_empty();
+        let _or_it_is_time = timeout(LONGEST_FAREWELL, sizes.until_all_so_far_have_left()).await;
+        had_any
+    }
+
     async fn take_size_back(
         self: &Rc<Self>,
         inode: InodeId,
@@ -93,7 +106,7 @@ impl Hosts {
         let mut others = watchers.members();
         others.retain(|&it| it != self.node.member.incarnation());
         self.locks.upper.review_size(inode).await;
-        self.sizes.announce_shrink(inode, &others).await
+        self.sizes.announce_lower_size(inode, &others, Message::TakenBack).await
     }
 }
 

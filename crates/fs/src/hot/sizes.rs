@@ -48,6 +48,7 @@ use crate::peers::Peers;
 use crate::peers::messages::{Growth, Message};
 use crate::peers::watchers::{Watchers, Whom, Word};
 use crate::setback::{Attempt, Setback};
+use crate::signal::Queue;
 use crate::volume::losses::Unsaved;
 use crate::volume::{Owner, Step, Transaction, View};
 
@@ -190,15 +191,26 @@ pub(crate) struct Sizes {
     pub(crate) node: Rc<Node>,
     pub(crate) locks: Rc<Locks>,
     pub(crate) peers: Rc<Peers>,
+    /// How many recoveries this node has heard of. See [`super::told_sizes`].
+    pub(super) recoveries: Cell<u64>,
+    /// The sizes that this node has proposed in vain, and has yet to take back.
+    pub(super) taking_back: Queue,
 }
 
 impl Sizes {
     pub(crate) fn new(peers: Rc<Peers>) -> Rc<Self> {
-        Rc::new(Self { node: Rc::clone(&peers.node), locks: Rc::clone(&peers.locks), peers })
+        let (node, locks) = (Rc::clone(&peers.node), Rc::clone(&peers.locks));
+        Rc::new(Self {
+            node,
+            locks,
+            peers,
+            recoveries: Cell::new(0),
+            taking_back: Queue::default(),
+        })
     }
 
     /// An earlier release takes each size that a host tells it for a durable one.
-    pub(super) fn tells_first(&self) -> bool {
+    pub(crate) fn tells_first(&self) -> bool {
         self.node.member.view().level >= LEVEL_OF_0_7
     }
 
@@ -333,13 +345,14 @@ impl Sizes {
     }
 
     /// Call with no lock held, since the watchers will take the inode's.
-    pub(crate) async fn announce_shrink(
+    pub(crate) async fn announce_lower_size(
         &self,
         inode: InodeId,
         watchers: &[Incarnation],
+        news: fn(InodeId) -> Message<()>,
     ) -> Attempt<()> {
         let tell = async |&to| {
-            if self.peers.tell::<bool>(to, inode, Message::Shrunk(inode)).await.is_none() {
+            if self.peers.tell::<bool>(to, inode, news(inode)).await.is_none() {
                 self.node.member.outwait_removal(to).await;
             }
         };
@@ -374,6 +387,7 @@ impl Sizes {
         let reviews = Tasks::default();
         loop {
             self.node.member.next_recovery().await;
+            self.recoveries.update(|count| count + 1);
             let mut files = Vec::new();
             for state in self.locks.inodes.all() {
                 if matches!(state.mode(), Mode::Shared | Mode::Exclusive) {
@@ -417,6 +431,7 @@ impl Sizes {
             deferred.standing.lower(word);
         }
         if word.interest > Interest::Nothing {
+            state.note_told(size);
             self.locks.upper.follow_growth(inode, size).await;
         }
         word

@@ -106,6 +106,7 @@ impl Message<Work> {
             | Self::ReportTail(inode)
             | Self::Durable { inode, .. }
             | Self::Shrunk(inode)
+            | Self::TakenBack(inode)
             | Self::Unwalked(_, inode)
             | Self::SendStores(inode)
             | Self::ReportStores(inode)
@@ -237,7 +238,7 @@ mod tests {
             let answer = Answer::EarlyOffset(0, postcard::from_bytes(&tail).unwrap());
             let append = Work::Append {
                 data: "a".into(),
-                only_at: None,
+                end: crate::hot::End::Anywhere,
                 drop_privileges: false,
                 serial: None,
             };

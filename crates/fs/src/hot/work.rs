@@ -31,6 +31,15 @@ pub(crate) struct Serial {
     pub(crate) sequence: u64,
 }
 
+/// Where a file must end, or else nothing is appended to it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum End {
+    Anywhere,
+    At(u64),
+    /// For a [told size](super::told_sizes). From level 16.
+    AtLeast(u64),
+}
+
 /// A rename of anything but a directory, between two that are both hot.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Move {
@@ -93,8 +102,7 @@ pub(crate) enum Work {
     },
     Append {
         data: Bytes,
-        /// Nothing is written unless the file ends here.
-        only_at: Option<u64>,
+        end: End,
         drop_privileges: bool,
         serial: Option<Serial>,
     },

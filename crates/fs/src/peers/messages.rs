@@ -80,6 +80,8 @@ pub(crate) enum Message<W> {
     Recount(Recount),
     /// For the walker of this tree, before the inode gets a new name in it. Its answer is empty.
     Unwalked(Account, InodeId),
+    /// As `Shrunk`, for a size that was told and that the file never had. From level 16.
+    TakenBack(InodeId),
 }
 
 impl<W: Serialize> Message<W> {

@@ -118,7 +118,7 @@ impl<F: Operations> FileData<F> {
                     && length < FULL_PIECE_BYTES
                     && is_seen_in(&*call.machine, thread, PLAIN_WRITE) =>
             {
-                return Ok(self.write_at(inode, WriteAt::End, write).await?);
+                return Ok(self.write_at(inode, WriteAt::EndFrom(offset), write).await?);
             }
             None | Some(Err(Error::Misplaced)) => {
                 let intents = look().await?;
@@ -136,7 +136,9 @@ impl<F: Operations> FileData<F> {
                 if previous.is_none() {
                     rest = Box::pin(self.keep_append_whole(inode, write, &intents)).await?;
                 }
-                let end = previous.as_ref().map_or(WriteAt::End, |it| WriteAt::ExactEnd(it.end));
+                let end = previous
+                    .as_ref()
+                    .map_or(WriteAt::EndFrom(offset), |it| WriteAt::ExactEnd(it.end));
                 let placed = self.place_by_intent(inode, write, &intents, may_be_the_end, end);
                 Box::pin(placed).await.inspect_err(|_| {
                     if let Some(refused) = self.files.handles.borrow_mut().refused(inode)

@@ -32,6 +32,9 @@ pub const SLOW_SIZE: u64 = 17;
 
 /// A file of this size takes a moment to link, or to change the attributes of.
 pub const SLOW_TO_CHANGE: u64 = 18;
+/// A file of this size is told that it will grow, again and again in vain.
+pub const SIZE_THAT_FAILS_TO_GROW: u64 = 70_001;
+const FAILED_GROWTHS: u32 = 10;
 /// A truncate to this size needs the node's own pages back, as that of a hot file does. It fails if
 /// they are dirty, since the kernel then keeps them.
 pub const SIZE_OF_A_CLEAN_FILE: u64 = 16;
@@ -115,6 +118,7 @@ struct State {
     fenced: Cell<bool>,
     /// The lookups that found nothing, which `statfs` shows as the number of inodes.
     misses: Cell<u64>,
+    failed_growths: Cell<u32>,
     /// Fills need no lock of their own while the size is held.
     holds: RefCell<BTreeMap<InodeId, Weak<Held>>>,
     hold_began: Notify,
@@ -153,6 +157,7 @@ impl Node {
             frozen_since,
             fenced: Cell::new(false),
             misses: Cell::new(0),
+            failed_growths: Cell::new(0),
             holds: RefCell::default(),
             hold_began: Notify::new(),
         }))
@@ -295,11 +300,34 @@ impl Operations for Node {
         if self.0.volume.with(inode, |it| it.data.len() as u64 == SLOW_SIZE) {
             dawdle(b"slower").await;
         }
+        if let told @ 1.. = self.expected_size(inode) {
+            self.0.upper.follow_growth(inode, told).await;
+        }
         tokio::select! {
             biased;
             _lent = self.borrow_lock(inode) => Ok(self.stat(inode)),
             held = self.lock(inode, false) => held.map(|_held| self.stat(inode)),
         }
+    }
+
+    fn may_have_been_told(&self, file: InodeId, size: u64) -> bool {
+        size > SIZE_THAT_FAILS_TO_GROW && self.stat(file).value.size == SIZE_THAT_FAILS_TO_GROW
+    }
+
+    fn is_size_everywhere(&self, inode: InodeId, size: u64) -> bool {
+        !self.may_have_been_told(inode, size)
+    }
+
+    fn expected_size(&self, file: InodeId) -> u64 {
+        let told = SIZE_THAT_FAILS_TO_GROW + 1;
+        let is_due = self.0.failed_growths.get() < FAILED_GROWTHS;
+        if is_due && self.may_have_been_told(file, told) { told } else { 0 }
+    }
+
+    async fn await_watchers(&self, inode: InodeId, size: u64) -> Result<bool> {
+        let has_failed = self.may_have_been_told(inode, size);
+        self.0.failed_growths.update(|count| count + u32::from(has_failed));
+        Ok(!has_failed)
     }
 
     async fn protection(&self, inode: InodeId) -> Result<Protection> {
@@ -431,7 +459,7 @@ impl Operations for Node {
         let _held = self.lock(inode, true).await?;
         let size = self.stat(inode).value.size;
         let start = match at {
-            WriteAt::End => size,
+            WriteAt::End | WriteAt::EndFrom(_) => size,
             WriteAt::ExpectedEnd(end) | WriteAt::ExactEnd(end) if end != size => {
                 return Err(Error::Misplaced);
             }

@@ -51,6 +51,7 @@ fn main() {
         pages::a_mapped_last_page_keeps_what_another_node_has_added_to_it,
         pages::appends_are_whole_and_in_order,
         pages::a_write_that_asks_to_append_goes_to_the_true_end,
+        pages::a_seek_to_the_end_counts_no_growth_that_fails_however_often,
         pages::a_size_that_stat_has_shown_can_be_read,
         pages::a_size_that_stat_has_shown_is_kept_though_it_is_smaller,
         pages::a_size_shown_after_a_long_rest_can_be_read,

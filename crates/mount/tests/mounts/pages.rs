@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::IoSlice;
-use std::io::{Read, Write};
+use std::io::{Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 use std::sync::OnceLock;
@@ -15,7 +15,8 @@ use nix::fcntl::{FallocateFlags, fallocate};
 use rustix::fs::{AtFlags, StatxFlags, fgetxattr, fremovexattr, statx};
 
 use crate::double::{
-    GO_ON, SIZE_IN_DOUBT, SIZE_OF_A_CLEAN_FILE, SLOW_OFFSET, SLOW_SIZE, SLOW_TO_CHANGE, SLOW_WORD,
+    GO_ON, SIZE_IN_DOUBT, SIZE_OF_A_CLEAN_FILE, SIZE_THAT_FAILS_TO_GROW, SLOW_OFFSET, SLOW_SIZE,
+    SLOW_TO_CHANGE, SLOW_WORD,
 };
 use crate::farm::Farm;
 use crate::tools::{
@@ -378,6 +379,14 @@ pub fn a_size_that_stat_has_shown_is_kept_though_it_is_smaller() {
     });
     let kept = statx(&near, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE);
     assert_eq!(kept.unwrap().stx_size, SLOW_SIZE);
+}
+
+// needs: kind=waits cores=2 seconds=2
+pub fn a_seek_to_the_end_counts_no_growth_that_fails_however_often() {
+    let farm = Farm::start(1);
+    let mut log = File::create(farm.path(0, "log")).unwrap();
+    log.write_all(&[1; SIZE_THAT_FAILS_TO_GROW as usize]).unwrap();
+    assert_eq!(log.seek(SeekFrom::End(0)).unwrap(), SIZE_THAT_FAILS_TO_GROW);
 }
 
 pub fn a_size_that_stat_has_shown_can_be_read() {

@@ -35,13 +35,15 @@ pub struct File {
     flags: i32,
     kind: u32,
     failures_reported: Cell<u64>,
+    /// Where the kernel takes the last append to have ended.
+    pub(crate) position: Cell<u64>,
 }
 
 impl File {
     fn new(inode: Rc<Inode>, dentry: Option<Rc<Dentry>>, flags: i32, reply: OpenOut) -> Self {
         let (handle, kind) = (reply.handle, reply.flags);
         let failures_reported = Cell::new(inode.pages.failures.get().0);
-        Self { inode, dentry, handle, flags, kind, failures_reported }
+        Self { inode, dentry, handle, flags, kind, failures_reported, position: Cell::new(0) }
     }
 
     pub fn is_direct(&self) -> bool {
@@ -314,6 +316,9 @@ impl Thread {
         inode.set_size(inode.size().max(offset + written));
         self.may_be_preempted().await;
         inode.mark_stale(part::SIZE | part::TIMES);
+        if appends {
+            file.position.set(offset + written);
+        }
         Ok(written)
     }
 

@@ -170,6 +170,12 @@ impl Program {
         self.0.thread.activity.time_starved.get()
     }
 
+    /// The open file's position after an append, and its size. Both are had with no request.
+    pub fn position_and_size(&self) -> (u64, u64) {
+        let file = self.0.file.borrow().clone().expect("a file is open");
+        (file.position.get(), file.inode.size())
+    }
+
     pub fn node_of_open_file(&self) -> u64 {
         self.0.file.borrow().as_ref().expect("a file is open").inode.node
     }

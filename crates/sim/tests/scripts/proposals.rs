@@ -6,19 +6,23 @@ use futures::future::{join, join3};
 use glockworks_cluster::{Kind, LockId};
 use glockworks_runtime::timeout;
 use glockworks_sim::devices::Host;
+use glockworks_sim::farm::eventually;
 use glockworks_sim::files::races::{Actor, Stage};
 use glockworks_sim::files::{Simulation, Upper};
 use glockworks_sim::kernel::{Answer, Call, Temper};
 use glockworks_sim::world::{self, Detail, world};
 use libc::{O_APPEND, O_CREAT, O_RDONLY, O_WRONLY};
+use nix::errno::Errno;
 
-use crate::followers::{open, play};
+use crate::followers::{open, pause, play};
 use crate::stage::ROOMY;
 
 const WORD: u64 = 8;
 const MOMENT: Duration = Duration::from_millis(200);
 /// Longer than a host goes on with a call.
 const STARVATION: Duration = Duration::from_secs(6);
+/// Longer than a call may take.
+const LONG_STARVATION: Duration = Duration::from_secs(28);
 
 /// Each of its words is its own offset.
 struct Log<'a> {
@@ -84,6 +88,19 @@ impl<'a> Log<'a> {
         join(starve, append).await;
     }
 
+    /// As [`Self::die_appending`], but the append runs out of time. `then` begins as it fails.
+    async fn fail_appending(&self, sender: usize, then: impl Future) {
+        self.readers[self.nodes[2]].starve_with_a_page(LONG_STARVATION);
+        let starve = self.read(self.nodes[2], Call::Send(self.end - WORD));
+        let append = async {
+            world().sleep(MOMENT).await;
+            let write = self.stage.call(&self.writers[sender], Call::Write(0, u64::MAX));
+            assert_eq!(write.await, Err(Errno::EIO));
+            then.await;
+        };
+        self.stage.simulation.farm.episode(vec![], true, join(starve, append)).await;
+    }
+
     async fn close(self, nodes: &[usize]) {
         for &node in nodes {
             for actor in [&self.writers[node], &self.readers[node]] {
@@ -147,6 +164,97 @@ fn an_append_that_could_not_be_told_to_every_reader_is_never_seen() {
             assert_eq!(log.read(node, Call::SeekEnd).await, Answer::Number(end + WORD));
         }
         log.close(&[starved, told]).await;
+    });
+}
+
+/// The append waits with the failed one's telling, or begins just as that size is being taken back.
+#[test]
+fn an_append_after_a_failed_one_has_the_right_position_or_writes_nothing() {
+    play(32, async |stage, seed| {
+        let Some(mut log) = Log::hot(stage).await else { return };
+        let ([host, other, _], end) = (log.nodes, log.end);
+        let (sender, told) = if seed % 2 == 0 { (host, other) } else { (other, host) };
+        let (writer, began) = (log.writers[told].clone(), world().now());
+        let append_alone = async {
+            assert_eq!(writer.kernels_size(), end + WORD, "it was not told");
+            if seed / 4 % 4 > 0 {
+                world().sleep(began + LONG_STARVATION - world().now()).await;
+                pause(150).await;
+            }
+            if let Err(error) = stage.call(&writer, Call::Write(0, end)).await {
+                assert_eq!(error, Errno::EIO);
+                stage.call(&writer, Call::Write(0, end)).await.unwrap();
+            }
+            assert_eq!(writer.position(), end + WORD);
+        };
+        log.fail_appending(sender, append_alone).await;
+        log.end += WORD;
+        log.append(sender).await;
+        assert_eq!(log.writers[sender].position(), log.end);
+        for node in log.nodes {
+            assert_eq!(log.read(node, Call::Send(end)).await, Answer::Number(end));
+            assert_eq!(log.read(node, Call::SeekEnd).await, Answer::Number(log.end));
+        }
+        log.close(&[0, 1, 2]).await;
+    });
+}
+
+/// The dead node is the host in half of the seeds.
+#[test]
+fn an_append_that_overlaps_a_dead_nodes_does_not_fail() {
+    play(16, async |stage, seed| {
+        let Some(mut log) = Log::hot(stage).await else { return };
+        let ([host, other, starved], end) = (log.nodes, log.end);
+        let (sender, told) = if seed % 2 == 0 { (host, other) } else { (other, host) };
+        let append = async {
+            assert_eq!(log.writers[told].kernels_size(), end + WORD, "it was not told");
+            stage.call(&log.writers[told], Call::Write(0, end)).await.unwrap();
+        };
+        log.die_appending(sender, append).await;
+        log.end += WORD;
+        log.append(told).await;
+        assert_eq!(log.writers[told].position(), log.end);
+        assert_eq!(log.read(starved, Call::Send(end)).await, Answer::Number(end));
+        log.close(&[starved, told]).await;
+    });
+}
+
+#[test]
+fn an_append_that_races_a_truncate_does_not_fail() {
+    play(32, async |stage, _| {
+        let Some(mut log) = Log::hot(stage).await else { return };
+        for _ in 0..20 {
+            let [grower, appender] = world().dice.pick(&[[0, 1], [1, 2], [2, 0]]);
+            let truncater = world().dice.pick(&[grower, 3 - grower - appender]);
+            log.append(grower).await;
+            let call = async |node: usize, call| {
+                pause(3).await;
+                stage.call(&log.writers[node], call).await.unwrap();
+            };
+            join(call(truncater, Call::Truncate(0)), call(appender, Call::Write(0, 0))).await;
+        }
+        log.close(&[0, 1, 2]).await;
+    });
+}
+
+#[test]
+fn a_host_takes_a_failed_size_back_before_it_leaves() {
+    play(16, async |stage, _| {
+        let Some(log) = Log::hot(stage).await else { return };
+        let ([host, told, starved], began) = (log.nodes, world().now());
+        let leave = async {
+            for actor in [&log.writers[host], &log.readers[host]] {
+                stage.call(actor, Call::Close).await.unwrap();
+            }
+            world().sleep(began + LONG_STARVATION - world().now()).await;
+            assert_eq!(log.readers[told].kernels_size(), log.end + WORD, "it was not told");
+            stage.mount(host).life.ask_to_leave();
+        };
+        log.fail_appending(host, leave).await;
+        let is_true =
+            || [told, starved].iter().all(|&it| log.readers[it].kernels_size() == log.end);
+        eventually("the size to be taken back", STARVATION, is_true).await;
+        log.close(&[told, starved]).await;
     });
 }
 

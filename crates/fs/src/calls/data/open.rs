@@ -88,6 +88,9 @@ impl Data {
             None => Box::pin(self.hosts.count_under_lock(&held)).await?,
         };
         held.opens.update(|opens| opens + 1);
+        if held.is_deferred() && self.locks.upper.is_watching(inode) {
+            held.note_told(size);
+        }
         Ok(Opened { contended: held.is_deferred(), size, losses, due })
     }
 
@@ -148,11 +151,12 @@ impl Data {
     pub(crate) fn close(self: &Rc<Self>, inode: InodeId) {
         let Some(state) = self.locks.inodes.get(inode) else { return };
         state.opens.update(|opens| opens.saturating_sub(1));
-        if (state.opens.get() == 0 || !self.locks.upper.is_watching(inode))
-            && state.watch_holder.take().is_some()
-        {
+        if state.opens.get() == 0 || !self.locks.upper.is_watching(inode) {
+            state.forget_told();
             // While it stayed cached, whoever grew the file would wait for this node.
-            drop(self.node.member.release(lock_of(Kind::Watch, inode)));
+            if state.watch_holder.take().is_some() {
+                drop(self.node.member.release(lock_of(Kind::Watch, inode)));
+            }
         }
         if state.opens.get() == 0 {
             if !state.is_deferred() && self.hosts.loans.has_any_of(inode) {

@@ -9,7 +9,7 @@ use glockworks_cluster::{Deadline, Keeper, Mode};
 
 use super::Data;
 use crate::coherence::InodeState;
-use crate::hot::{Work, answer, runs_to_lock};
+use crate::hot::{End, Work, answer, runs_to_lock};
 use crate::interface::{Error, InodeId, WriteAt};
 use crate::setback::{Attempt, Setback};
 use crate::volume::contents::{Segment, write_segment};
@@ -61,12 +61,18 @@ impl Data {
         }
         let may_grow = !matches!(at, WriteAt::Within(_));
         let offset = match at {
-            WriteAt::End | WriteAt::ExactEnd(_) => {
-                let only_at = if let WriteAt::ExactEnd(end) = at { Some(end) } else { None };
+            WriteAt::End | WriteAt::ExactEnd(_) | WriteAt::EndFrom(_) => {
+                let end = match at {
+                    WriteAt::ExactEnd(end) => End::At(end),
+                    WriteAt::EndFrom(end) if !held.is_deferred() || self.sizes.tells_first() => {
+                        End::AtLeast(end)
+                    }
+                    _ => End::Anywhere,
+                };
                 if let Some(deferred) = held.deferred() {
                     self.sizes.waive_if_unread(inode, &deferred);
                 }
-                let append = |serial| Work::Append { data, only_at, drop_privileges, serial };
+                let append = |serial| Work::Append { data, end, drop_privileges, serial };
                 let mut unanswered = Unanswered(self, held.is_deferred().then_some(inode));
                 let answer = self.hosts.perform_once(&held, append).await;
                 unanswered.1 = None;

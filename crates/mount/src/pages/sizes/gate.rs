@@ -209,6 +209,12 @@ impl<F: Operations> SizeGate<F> {
         ceiling > size && ceiling > self.cx.filesystem.expected_size(inode)
     }
 
+    /// Whether the file may have turned hot since it had these attributes, and a `SEEK_END` would show that.
+    pub(crate) fn was_told_of_more(&self, &Attributes { inode, size, .. }: &Attributes) -> bool {
+        let ceiling = self.sizes.size_bounds(inode).ceiling;
+        ceiling > size && self.cx.filesystem.may_have_been_told(inode, ceiling)
+    }
+
     /// Follows [`Self::admit_shown`] for a hot file, whose size this node may have been told before
     /// the others that have it open. The reply must follow in the same poll.
     ///
@@ -236,10 +242,12 @@ impl<F: Operations> SizeGate<F> {
                     sleep(LOOK_INTERVAL).await;
                     continue;
                 };
-                // The growth that the kernel was told of has failed.
-                if !told? && rounds < ROUNDS_TO_FOLLOW {
-                    rounds += 1;
+                // A size that was told and has not come true is never returned, however many follow.
+                let has_failed = self.cx.filesystem.may_have_been_told(inode, size);
+                if !told? && (has_failed || rounds < ROUNDS_TO_FOLLOW) {
+                    rounds += u32::from(!has_failed);
                     drop(held);
+                    in_time(sleep(LOOK_INTERVAL)).await?;
                     Box::pin(self.show_end(inode)).await?;
                     continue;
                 }
