@@ -289,10 +289,8 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`getcwd` can give an old path just after another node's rename](bugs/getcwd-lags-behind-rename.md)
 - [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
-- [An append's position counts a failed append](bugs/position-counts-failed-append.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
-- [`SEEK_END` can count a failed append](bugs/seek-end-counts-failed-appends.md)
 
 **What one user can do to others**
 - [A starved program keeps real-time priority](bugs/loan-outlives-undertaker.md)
@@ -798,6 +796,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A poll for a directory's free `flock` never succeeded](bugs/polled-directory-lock-never-comes.md)
 - [A program that polled a lock file freed a daemon that had lost the lock](bugs/polled-lock-frees-daemon.md)
 - [A ring that also polls loses a pinned store](bugs/polling-ring-loses-pinned-store.md)
+- [An append's position counted a failed append](bugs/position-counts-failed-append.md)
 - [After a power cut, machines that are still booting can be switched off](bugs/power-cut-is-forgotten.md)
 - [A ring's read into private memory is refused](bugs/private-ring-read-is-refused.md)
 - [A user could lock a folder of `/proc`, and the daemon waited for it](bugs/proc-read-stops-daemon.md)
@@ -893,6 +892,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An allocation on a full volume gave `EIO` in place of `ENOSPC`](bugs/scraps-give-eio.md)
 - [Searches of the machine's threads waited for the table of mounts](bugs/searches-wait-for-mount-table.md)
 - [A second mount spared a machine the fence agent](bugs/second-mount-spares-fence-agent.md)
+- [`SEEK_END` could count a failed append](bugs/seek-end-counts-failed-appends.md)
 - [The job of a script that locks itself goes on beside the lock's next holder](bugs/self-locking-script-outlives-lock.md)
 - [Whoever can read or flood the sentry's datagrams can hasten or delay a fencing](bugs/sentry-secret-in-clear.md)
 - [A server's key cannot be revoked without stopping the farm](bugs/server-key-cannot-be-revoked.md)

@@ -37,4 +37,4 @@ All of this was before the two fixes, and none of it showed either bug. The rand
 - Nodes of release 0.6.0 itself. Level 15 was run only with this release's code.
 - Truncates while nodes fail, on real mounts.
 - By reading, a `SEEK_END` gives the kernel's size after the fourth proposal in a row has failed during that one call. No run showed it.
-- A host that leaves cleanly within 100 ms of a failed proposal may not take its size back. The next `stat` or read does.
+- A host that leaves cleanly within 100 ms of a failed proposal may not take its size back. The next `stat` or read does. This and the last have [since been fixed](bugs/seek-end-counts-failed-appends.md).

@@ -95,3 +95,4 @@ So [the earlier finding](what-an-append-costs.md#a-node-cannot-send-many-appends
 - An early answer carries up to 16 KiB.
 - A log that has readers now lists its keepers, so [their false alarm](bugs/two-deaths-hide-lost-append.md#the-cost) applies to it too.
 - `FIONREAD` can [count a failed append's bytes](bugs/fionread-beside-growth.md) until they are taken back.
+- An append that follows a failed one [can be refused](bugs/position-counts-failed-append.md).

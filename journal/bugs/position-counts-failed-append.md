@@ -1,28 +1,45 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**Just after an append has failed, the next one's file position can count its bytes**, on a node that has the file open for reading. The bytes are in the right place. Use `fstat` under a lock."
-races = ["position-counts-failed-append"]
+status = "fixed"
 +++
 
-# An append's position counts a failed append
+# An append's position counted a failed append
 
-## How it shows
+It came with [telling readers first](../telling-readers-first.md), and was in no release.
 
-Appends to a hot log fail in an outage. As it ends, one node appends alone, and its position is 68 or 70 in a file of 65 bytes. It was wrong in 17 of 19 runs. Often the failed bytes were the program's own last try.
+## How it showed
+
+Appends to a hot log failed in an outage. As it ended, one node appended alone, and its position was 68 or 70 in a file of 65 bytes. It was wrong in 17 of 19 runs. Often the failed bytes were the program's own last try.
 
 ## The cause
 
-[A host tells readers first](../telling-readers-first.md), and takes a failed size back only 100 ms after the telling has ended. An append that begins before that is placed by the kernel at the failed size.
-Before that change it was right in 11 of 11, because [the failed append took effect](failed-append-reaches-sendfile-late.md).
+A host takes a failed size back only 100 ms after the telling has ended. An append that begins before that is placed by the kernel at the failed size, and no reply can mend the position.
 
-## Why it is no limit
+## The fix
 
-It was listed under [`FIONREAD`'s limit](fionread-beside-growth.md), whose proof is that no request comes. Here a `WRITE` comes with the false offset, and could be refused.
-Nor is it [a race of appends](racing-append-position-is-wrong.md), since no other call is under way. To refuse would cost a busy log nothing, as proposals fail only in an outage.
+**An append lands short of a told size only if it overlaps another change of the file's size.** Otherwise it gives `EIO` and writes nothing, and its kernel has the true size by then. `fs::hot::told_sizes` has the rule.
 
-**Next:** send the kernel's offset with an append, and have the host refuse one that lies past the end while a failed proposal stands. A new host does not know of the old one's proposals, so that case needs a rule too. Nothing has been built.
+- The sender remembers the greatest size that it has been told, until the file shrinks or is closed. An append from such a size says so in its one call, and the host only compares two numbers.
+- If the file is shorter, the sender looks for a second for a change that overlaps its append: the size moves, a shrink is announced, or a node is being recovered. It then appends, as in [any race](racing-append-position-is-wrong.md).
+- A size is taken back by a message of its own, so that this is not taken for a shrink.
 
-## The test
+## Options
 
-[`position-counts-failed-append`](../../tests/bugs/wrong/position-counts-failed-append.py) is expected to fail, though it may pass by chance.
+Only the last was built.
+
+| Option | Against it |
+|---|---|
+| The host refuses while a failed proposal stands | The kernel's size outlasts the host, and the deferral, which the taking back itself ends |
+| Refuse every append that would land short | A truncate would fail the appends that race it. So would a node's death on a busy log, whose groups it makes fail |
+| [Move the position](racing-append-position-is-wrong.md#stopping-the-caller-again) after just those appends | It gives no error, but does nothing under a debugger or for a ring, and a paused daemon can leave the caller stopped |
+| A truncate first tells its watchers the old size | It needs no wait to tell a shrink from a failure. But each truncate of an open file pays a round trip under its lock, and a busy log needs the wait anyway |
+| **The sender refuses, unless it finds an overlap** | A refusal takes a second. If a shrink's notice takes longer than that, an append that raced it is refused too |
+
+## What stays a race
+
+A node that dies while it appends never returns from that call, which is under way until its recovery. So an append that waits meanwhile can have a wrong position, as in 0.6.0 when a writer's last appends were lost.
+To refuse it would make one node's death fail another's calls. A sender cannot tell whose append its size was for, so any node's recovery counts.
+
+## The tests
+
+[`position-counts-failed-append`](../../tests/bugs/wrong/position-counts-failed-append.py) is unchanged. In the simulator, `proposals::an_append_after_a_failed_one_has_the_right_position_or_writes_nothing` fails without the rule.
+`an_append_that_overlaps_a_dead_nodes_does_not_fail` and `an_append_that_races_a_truncate_does_not_fail` each fail without their exception.

@@ -1,7 +1,7 @@
 +++
 status = "limit"
 class = "wrong-data"
-issue = "**The file position is wrong after an append** that overlaps another node's change of the size. An unlock from `SEEK_CUR` then gives `ENOLCK` and frees nothing, even after a seek, unless it is from the start and names all that its owner holds. Hold a lock, or do not rely on the position."
+issue = "**The file position is wrong after an append** that overlaps another node's change of the size, or a failed node's recovery. An unlock from `SEEK_CUR` then gives `ENOLCK` and frees nothing, even after a seek, unless it is from the start and names all that its owner holds. Hold a lock, or do not rely on the position."
 races = ["racing-append-position-is-wrong", "unlock-at-wrong-position-is-refused"]
 +++
 
@@ -12,6 +12,7 @@ Its finder was not noted when it was listed.
 ## How it shows
 
 The file position is wrong after an append that overlaps another node's change of the file's size, or that begins while its node is fenced. The bytes are in the right place.
+A recovery [counts as such a change](position-counts-failed-append.md#what-stays-a-race), since it settles the dead node's last appends.
 
 ## The cause
 
