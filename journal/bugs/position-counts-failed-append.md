@@ -16,10 +16,11 @@ A host takes a failed size back only 100 ms after the telling has ended. An appe
 
 ## The fix
 
-**An append lands short of a told size only if it overlaps another change of the file's size.** Otherwise it gives `EIO` and writes nothing, and its kernel has the true size by then. `fs::hot::told_sizes` has the rule.
+**An append lands away from a size that a failed change may have made false only if it overlaps another change of the file's size.** Otherwise it gives `EIO` and writes nothing, and its kernel has the true size by then. `fs::hot::false_ends` has the rule.
 
 - The sender remembers the greatest size that it has been told, until the file shrinks or is closed. An append from such a size says so in its one call, and the host only compares two numbers.
 - If the file is shorter, the sender looks for a second for a change that overlaps its append: the size moves, a shrink is announced, or a node is being recovered. It then appends, as in [any race](racing-append-position-is-wrong.md).
+- After an append that the node has abandoned, the next is made only at the kernel's very offset. If the file ends elsewhere, it first waits until no host would take the abandoned one, which is 4 s.
 - A size is taken back by a message of its own, so that this is not taken for a shrink.
 
 ## Options
@@ -34,6 +35,9 @@ Only the last was built.
 | A truncate first tells its watchers the old size | It needs no wait to tell a shrink from a failure. But each truncate of an open file pays a round trip under its lock, and a busy log needs the wait anyway |
 | **The sender refuses, unless it finds an overlap** | A refusal takes a second. If a shrink's notice takes longer than that, an append that raced it is refused too |
 
+**My wrong guess** was that a failed append could only make the kernel's size too great. With just that half of the rule, the script still showed a wrong position in 2 of 10 runs: 1,026 for a line that ended at 4,848.
+As the outage ended, thousands of tries had been failed just after they were sent, and hundreds of those landed during the one that succeeded.
+
 ## What stays a race
 
 A node that dies while it appends never returns from that call, which is under way until its recovery. So an append that waits meanwhile can have a wrong position, as in 0.6.0 when a writer's last appends were lost.
@@ -41,5 +45,5 @@ To refuse it would make one node's death fail another's calls. A sender cannot t
 
 ## The tests
 
-[`position-counts-failed-append`](../../tests/bugs/wrong/position-counts-failed-append.py) is unchanged. In the simulator, `proposals::an_append_after_a_failed_one_has_the_right_position_or_writes_nothing` fails without the rule.
+[`position-counts-failed-append`](../../tests/bugs/wrong/position-counts-failed-append.py) is unchanged. In the simulator, `proposals::an_append_after_a_failed_one_has_the_right_position_or_writes_nothing` fails without the first half of the rule, and `an_append_after_a_failed_one_that_lands_has_the_right_position_or_writes_nothing` without the second.
 `an_append_that_overlaps_a_dead_nodes_does_not_fail` and `an_append_that_races_a_truncate_does_not_fail` each fail without their exception.

@@ -7,7 +7,7 @@
 //! - Whatever could show the old end waits for the outcome: a description, and a fill of the last page.
 //! - A size that does not come true is taken back as a shrink is, under the inode's lock.
 //! - A watcher that misses that learns it from its next description. See [`super::last_seen`].
-//! - Until then, [no call goes by it](super::told_sizes).
+//! - Until then, [no call goes by it](super::false_ends).
 
 use std::rc::Rc;
 use std::time::Duration;

@@ -191,7 +191,7 @@ pub(crate) struct Sizes {
     pub(crate) node: Rc<Node>,
     pub(crate) locks: Rc<Locks>,
     pub(crate) peers: Rc<Peers>,
-    /// How many recoveries this node has heard of. See [`super::told_sizes`].
+    /// How many recoveries this node has heard of. See [`super::false_ends`].
     pub(super) recoveries: Cell<u64>,
     /// The sizes that this node has proposed in vain, and has yet to take back.
     pub(super) taking_back: Queue,

@@ -36,7 +36,7 @@ pub(crate) struct Serial {
 pub(crate) enum End {
     Anywhere,
     At(u64),
-    /// For a [told size](super::told_sizes). From level 16.
+    /// For a [told size](super::false_ends). From level 16.
     AtLeast(u64),
 }
 

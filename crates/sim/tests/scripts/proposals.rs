@@ -199,6 +199,38 @@ fn an_append_after_a_failed_one_has_the_right_position_or_writes_nothing() {
     });
 }
 
+/// The failed one is too long for an early answer, and its node only appends, so is not told of it.
+#[test]
+fn an_append_after_a_failed_one_that_lands_has_the_right_position_or_writes_nothing() {
+    const WORDS: u64 = 600;
+    play(8, async |stage, _| {
+        let Some(mut log) = Log::hot(stage).await else { return };
+        let ([host, sender, _], farm) = (log.nodes, &stage.simulation.farm);
+        stage.call(&log.readers[sender], Call::Close).await.unwrap();
+        for node in [host, sender, host, sender] {
+            world().sleep(MOMENT).await;
+            log.append(node).await;
+        }
+        let (writer, end) = (&log.writers[sender], log.end + WORDS * WORD);
+        let append = async {
+            assert_eq!(stage.call(writer, Call::WriteWords(0, WORDS, 0)).await, Err(Errno::EIO));
+            let resume = async {
+                world().sleep(Duration::from_millis(1)).await;
+                farm.disk.resume();
+            };
+            let append = async { while stage.call(writer, Call::Write(0, end)).await.is_err() {} };
+            join(timeout(LONG_STARVATION, append), resume).await.0.expect("no append succeeded");
+        };
+        farm.disk.stall();
+        farm.episode(vec![], true, append).await;
+        assert_eq!(log.read(host, Call::Send(end)).await, Answer::Number(end));
+        assert_eq!(writer.position(), end + WORD);
+        stage.call(writer, Call::Close).await.unwrap();
+        let bystander = log.nodes[2];
+        log.close(&[host, bystander]).await;
+    });
+}
+
 /// The dead node is the host in half of the seeds.
 #[test]
 fn an_append_that_overlaps_a_dead_nodes_does_not_fail() {

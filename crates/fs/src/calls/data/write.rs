@@ -18,12 +18,13 @@ use crate::volume::{Transaction, View};
 
 /// A host counts on an append's answer to give the sender's kernel the size, so if that is never
 /// taken in, the sender must ask.
-struct Unanswered<'a>(&'a Data, Option<InodeId>);
+struct Unanswered<'a>(&'a Data, Option<&'a InodeState>);
 
 impl Drop for Unanswered<'_> {
     fn drop(&mut self) {
-        if let Some(inode) = self.1 {
-            let upper = Rc::clone(&self.0.locks.upper);
+        if let Some(state) = self.1 {
+            state.note_abandoned_append();
+            let (upper, inode) = (Rc::clone(&self.0.locks.upper), state.id);
             self.0.node.tasks.spawn(async move { upper.review_size(inode).await });
         }
     }
@@ -73,9 +74,11 @@ impl Data {
                     self.sizes.waive_if_unread(inode, &deferred);
                 }
                 let append = |serial| Work::Append { data, end, drop_privileges, serial };
-                let mut unanswered = Unanswered(self, held.is_deferred().then_some(inode));
+                let mut unanswered = Unanswered(self, held.is_deferred().then_some(&*held.state));
                 let answer = self.hosts.perform_once(&held, append).await;
-                unanswered.1 = None;
+                unanswered
+                    .1
+                    .take_if(|_| !matches!(answer, Err(Setback::Failed(Error::Unavailable(_)))));
                 let offset = answer!(Offset, answer?);
                 if let Some(deferred) = held.deferred() {
                     let has_raced = offset > deferred.last_seen.greatest_heard_of();
@@ -92,6 +95,9 @@ impl Data {
                 offset
             }
         };
+        if !matches!(at, WriteAt::Offset(_) | WriteAt::Within(_) | WriteAt::Copied(_)) {
+            held.note_answered_append();
+        }
         if let Some(deferred) = held.deferred().filter(|_| length > 0 && may_grow) {
             deferred.last_seen.note_data_up_to(offset + length);
         }

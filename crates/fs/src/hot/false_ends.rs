@@ -1,23 +1,25 @@
-//! A watcher's side of a size that it has been told, and that the file may never have.
+//! Keeping an append's file position from counting on a change that has failed.
 //!
-//! Whoever grows a file [tells its watchers first](super::proposals), and can then fail. The kernel
-//! counts an append's position from that size, and no reply can mend it. So there is one rule:
+//! The kernel counts a position from its own size, and no reply can mend it. A failed change can make that
+//! size false in two ways. Whoever grows a file [tells its watchers first](super::proposals), and may then
+//! not grow it. And an append that this node has abandoned may land all the same. There is one rule for both:
 //!
-//! **An append lands short of a told size only if it overlaps another change of the file's size.**
+//! **An append lands away from such a size only if it overlaps another change of the file's size.**
 //!
 //! That is another append, a shrink, or the last change of a node that has died, which is under way
 //! until its recovery. Positions are not promised then. Any other such append fails, and writes nothing.
 //!
-//! The sender keeps the rule, since what it has been told outlasts every host and every tenure.
+//! The sender keeps the rule, since its kernel's size outlasts every host and every tenure.
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_cluster::Mode;
-use glockworks_runtime::sleep;
+use glockworks_cluster::{Deadline, Mode};
+use glockworks_runtime::{Instant, now, sleep, sleep_until};
 
 use super::Hosts;
+use super::client::ANSWER_PATIENCE;
 use super::sizes::Sizes;
 use crate::coherence::InodeState;
 use crate::interface::{Error, InodeId, Result, WriteAt};
@@ -28,43 +30,54 @@ const LOOKS: u32 = 50;
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
-struct Told {
+struct Doubts {
     /// Since the file was opened here, or last shrank. It stays when it is taken back, since an append
     /// may have begun with it.
-    greatest: Cell<u64>,
+    greatest_told: Cell<u64>,
     shrinks: Cell<u64>,
+    /// If this node's last append was abandoned, the time from which no host will take it.
+    abandoned_until: Cell<Option<Instant>>,
 }
 
 impl InodeState {
     /// Call before the kernel is given the size.
     pub(crate) fn note_told(&self, size: u64) {
-        self.notes.get::<Told>().greatest.update(|greatest| greatest.max(size));
+        self.notes.get::<Doubts>().greatest_told.update(|greatest| greatest.max(size));
     }
 
     /// For a node that will hear of no more shrinks.
     pub(crate) fn forget_told(&self) {
-        self.notes.find::<Told>().inspect(|told| told.greatest.set(0));
+        self.notes.find::<Doubts>().inspect(|it| it.greatest_told.set(0));
+    }
+
+    pub(crate) fn note_abandoned_append(&self) {
+        self.notes.get::<Doubts>().abandoned_until.set(Some(now() + ANSWER_PATIENCE));
+    }
+
+    /// Its receipt, or the end of the deferral, keeps all earlier ones out.
+    pub(crate) fn note_answered_append(&self) {
+        self.notes.find::<Doubts>().inspect(|it| it.abandoned_until.set(None));
     }
 
     /// The shrink does not return before the kernel has the true size.
     pub(crate) fn note_shrink(&self) {
         self.forget_told();
-        self.notes.find::<Told>().inspect(|told| told.shrinks.update(|count| count + 1));
+        self.notes.find::<Doubts>().inspect(|it| it.shrinks.update(|count| count + 1));
     }
 }
 
 impl Sizes {
     pub(crate) fn may_have_been_told(&self, inode: InodeId, size: u64) -> bool {
-        self.told(inode).is_some_and(|told| (1..=told.greatest.get()).contains(&size))
+        self.doubts(inode).is_some_and(|it| (1..=it.greatest_told.get()).contains(&size))
     }
 
-    fn told(&self, inode: InodeId) -> Option<Rc<Told>> {
+    fn doubts(&self, inode: InodeId) -> Option<Rc<Doubts>> {
         self.locks.inodes.get(inode)?.notes.find()
     }
 
     /// Changes whenever the file may have lost bytes that it had, or was about to have.
     fn undoings(&self, inode: InodeId) -> u64 {
-        self.recoveries.get() + self.told(inode).map_or(0, |told| told.shrinks.get())
+        self.recoveries.get() + self.doubts(inode).map_or(0, |it| it.shrinks.get())
     }
 
     fn is_a_recovery_due(&self) -> bool {
@@ -81,28 +94,38 @@ impl Hosts {
         offset: u64,
         write: impl AsyncFn(WriteAt) -> Result<u64>,
     ) -> Result<u64> {
-        let is_told = self.sizes.may_have_been_told(inode, offset);
-        let mut at = if is_told { WriteAt::EndFrom(offset) } else { WriteAt::End };
+        let abandoned_until = self.sizes.doubts(inode).and_then(|it| it.abandoned_until.get());
+        let mut at = match abandoned_until {
+            Some(_) => WriteAt::ExactEnd(offset),
+            None if self.sizes.may_have_been_told(inode, offset) => WriteAt::EndFrom(offset),
+            None => WriteAt::End,
+        };
         let undoings = self.sizes.undoings(inode);
         loop {
             match write(at).await {
-                Err(Error::Misplaced) if at != WriteAt::End => at = WriteAt::End,
+                Err(Error::Misplaced) if at != WriteAt::End => {}
                 outcome => return outcome,
             }
-            if !Box::pin(self.finds_an_overlap(inode, offset, undoings)).await? {
+            // Its landing must not pass for an overlap.
+            if let Some(until) = abandoned_until {
+                Deadline::current().limit(sleep_until(until)).await.or(Err(Error::FalseEnd))?;
+            }
+            let is_met = |size| size == offset || size > offset && abandoned_until.is_none();
+            if !Box::pin(self.finds_an_overlap(inode, is_met, undoings)).await? {
                 tracing::warn!(inode = inode.0, "refused an append that followed a failed write");
                 // The caller's next try must begin at the true end.
                 self.locks.upper.review_size(inode).await;
                 return Err(Error::FalseEnd);
             }
+            at = WriteAt::End;
         }
     }
 
-    /// For an append that has just found the file to end short of `offset`.
+    /// For an append whose condition the file's size has just failed to meet.
     async fn finds_an_overlap(
         self: &Rc<Self>,
         inode: InodeId,
-        offset: u64,
+        is_met: impl Fn(u64) -> bool,
         undoings: u64,
     ) -> Result<bool> {
         let describe = async || self.describe(&*self.locks.lock(inode, Mode::Shared).await?).await;
@@ -113,7 +136,7 @@ impl Hosts {
                 return Ok(true);
             }
             let size = self.node.call(describe).await?.size;
-            if size >= offset || size != *first.get_or_insert(size) {
+            if is_met(size) || size != *first.get_or_insert(size) {
                 return Ok(true);
             }
             sleep(LOOK_INTERVAL).await;
