@@ -1593,3 +1593,9 @@ This is a model's reading, at 1673dd32. It had written none of these changes, an
 | `large_farms::a_hosts_death_loses_no_line…` (b7e017c6) | As strict as the foster's story. The dead node hosts all 100 logs that are timed, which is now asserted, and the 500 ms and the contents are the same. It may host up to 100 more that are not timed. The assertion comes two rounds of appends before the kill |
 | `bad_input`'s line 9 | As strict. `tls` is on line 9 of the template |
 | The allocator's `contents_survive_growing_shrinking_and_changing_threads` | Stricter. Its blocks still go from a loop to a thread and back, with the same checks. That thread now frees into the arena while the owner takes from it, and the test asserts that the arena is used. That the churn outgrows the arena is only a comment, so the owner's fall back on the system is not certain to be run |
+
+## With a cut by both ends
+
+| Change | Why |
+|---|---|
+| `a_snapshot_stays_as_it_was…` names the connections that it cuts by both ends, and not by their ports | [It could cut Ceph's own](bugs/suite-fails-now-and-then.md#a-cut-by-port-alone-cuts-others-too). Its checks and limits are the same, and the deletion still succeeds only if the reader is cut off |

@@ -9,4 +9,4 @@ The reaper knew that, and `fsck` did not: it reported "one of its offcuts has mo
 
 It showed only if a node stopped before its reaper had finished. That failed `a_quota_gives_enospc_until_something_is_deleted` once, in a whole run.
 
-`tests/bugs/answers/fsck-calls-freed-sums-damage.py`, at 165a8d69, showed it in four runs of four, and then in none of twenty. It has not been part of a whole run, so it is not in the tree, and the fix has no test of its own. **Next:** restore it from that commit.
+[`fsck-calls-freed-sums-damage`](../../tests/bugs/answers/fsck-calls-freed-sums-damage.py) showed it in four runs of four, and then in none of ten.

@@ -69,5 +69,21 @@ Each was of a fresh clone, on 32 cores.
 | 9a2fa859 | Load about 200 | 26.1 | `audit-short/short-bounce` | The audit restarted clients on a machine that was meant to be off. [It no longer does](../changes-to-tests.md#with-tasks-that-take-turns) |
 | | | | `a_revoked_machine_is_shut_out_for_good…` | Out of date, since `status` lists absent nodes |
 | 9187a59f | Alone, but for its first six minutes | 26.3 | None of 1,050 | |
+| cdb7f129 | Alone | 24 | One `fsck` | [A bug, now fixed](fsck-calls-freed-sums-damage.md) |
+| a66ce4a8 | Alone, but for two minutes | 24 | None of 1,086 | |
+| 48a6c50f | Alone | 23.7 | `a_snapshot_stays_as_it_was…`, which hung | The test's, below |
 
 The 573 scripts that share cores also passed once on four cores of a crowded machine. `a_failed_asynchronous_write…`, which had failed one earlier run, passed 60 times, and is still not traced.
+
+## A cut by port alone cuts others too
+
+`a_snapshot_stays_as_it_was…` cuts its own connections to Ceph, and named them only by their source ports. Linux gives one port to several connections, if their other ends differ.
+So the rule could also cut an OSD from its replica. Their heartbeats go by other connections, so Ceph marked nobody down, and the deletion's write waited until the test's 300 s were over.
+
+| The rule | Ports to choose from | Runs | Runs in which another process had one of the ports | Hung |
+|---|---|---|---|---|
+| By port | 28,232, as usual | 16 | 0 | 0 |
+| By port | 801 | 7 | 3 | 1, where the other connection went from an OSD to an OSD's port 6801 |
+| By both ends | 401 | 21 | 14, of which 11 between OSDs | 0 |
+
+The failed run's logs were not kept. It has the same message and time as the hang here, so the cause is inferred from that. No other test cuts by a passing port without the addresses.

@@ -6,7 +6,14 @@ use glockworks_disk::{DiskError, Key, OnRot};
 
 use super::promises::{self, MIB, Site, filled, run};
 use super::{as_admin, ceph_alone, new_image};
-use crate::farm::seconds;
+use crate::farm::{Cut, Farm, seconds};
+
+/// By both ends, since Linux gives one port to several connections, and one between OSDs may have ours.
+fn cut_own_connections(farm: &Farm) -> Cut {
+    let own = format!("ss -Htnp | awk '/pid={},/ {{ print $4 \":\" $5 }}'", std::process::id());
+    let ends = as_admin(farm, &own).succeeds().trim().replace(':', " . ").replace('\n', ", ");
+    farm.drop_packets(&format!("ip saddr . tcp sport . ip daddr . tcp dport {{ {ends} }} drop;"))
+}
 
 #[test]
 // needs: kind=busy cores=2 seconds=50
@@ -63,12 +70,7 @@ fn a_snapshot_stays_as_it_was_while_the_image_changes_and_grows() {
         assert!(past.read(0, 8 << 20).await == Ok(filled(1, 8 * MIB)));
 
         // The reader misses the call, as if it were frozen. Ceph would give it zeros from then on.
-        let ports = format!(
-            "ss -Htnp | grep pid={}, | awk '{{ print $4 }}' | cut -d: -f2",
-            std::process::id()
-        );
-        let ports = Vec::from_iter(as_admin(&farm, &ports).succeeds().lines()).join(", ");
-        let cut = farm.drop_packets(&format!("tcp sport {{ {ports} }} drop;"));
+        let cut = cut_own_connections(&farm);
         image.delete_snapshot("monday").await.unwrap();
         drop(cut);
         assert!(matches!(past.read(0, 512).await, Err(DiskError::WrongVolume(_))));
