@@ -38,3 +38,4 @@ The release after that may raise `LEVELS.oldest`, and drop the old way.
 
 A second build takes minutes. The test copies the program and rewrites its release and levels, which takes a second and needs no switch in the product.
 That checks agreement and refusals, but both builds have the same messages. `NEXT_RELEASE=PATH` runs the same test against a real build.
+Before a release, [a real farm of the one before is upgraded under load](upgrading-a-real-farm.md).

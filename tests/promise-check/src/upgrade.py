@@ -19,7 +19,8 @@ from farm import Episode, Farm, output
 # Each word is a `step_` method, with its arguments after colons. `new` and `old` install that release, and restart what they name.
 ORDERS = {
     # As docs/upkeep.md says.
-    "manual": "new:master-0 new:master-1 new:master-2 new:store new:node-0 new:node-1 mappers benches new:node-2 new:node-3 raise features",
+    "manual": "new:master-0 certify:master-0 new:master-1 new:master-2 new:store "
+              "new:node-0 new:node-1 mappers benches new:node-2 new:node-3 raise features",
     # The nodes first, with each release's commands against the mixed farm.
     "reverse": "new:node-3 install:node-2 remount:node-2 new:node-2 commands new:node-1 new:node-0 new:store "
                "new:master-2 new:master-1 commands new:master-0 raise features",
@@ -103,7 +104,7 @@ class Upgrade(Farm, Servers):
     def __init__(self, arguments: argparse.Namespace) -> None:
         arguments.nodes, arguments.faults = 4, arguments.faults or "none"
         super().__init__(arguments)
-        self.plan.update(size="4G", small_store=False, etcds=3)
+        self.plan.update(size="4G", small_store=False, etcds=3, policy="defer", memory="256M")
         self.etcds, self.gigabytes = [f"etcd-{index}" for index in range(3)], 4
         self.releases = {"old": f"{self.dir}/old", "new": f"{self.dir}/new"}
         shutil.copy(arguments.upgrade_from, self.releases["old"])
@@ -234,6 +235,13 @@ class Upgrade(Farm, Servers):
 
     def step_install(self, _e: Episode, name: str) -> None:
         self.install("new", name)
+
+    def step_certify(self, e: Episode, name: str) -> None:
+        """The changelog has servers certified anew, and machines of the earlier release must still accept them."""
+        fresh = f"{self.dir}/certified-{name}"
+        self.expect("new", f"certify {name} {fresh} --server")
+        shutil.copytree(fresh, f"{self.c}/{name}", dirs_exist_ok=True)
+        self.restart(e, "new", name)
 
     def step_remount(self, e: Episode, name: str) -> None:
         self.remount(e, self.machine(name), Random(self.r.random()))
