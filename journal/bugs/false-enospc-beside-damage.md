@@ -2,7 +2,7 @@
 status = "open"
 class = "false-errors"
 issue = "**A damaged group map, or an outage of reads, can give a false `ENOSPC`.**"
-no_test_yet = "It needs a used device whose map is damaged."
+scripts = ["false-enospc-beside-damage"]
 +++
 
 # A damaged group map, or an outage of reads, can give a false `ENOSPC`
@@ -17,3 +17,7 @@ It takes several faults. The promises: P52, P54.
 ## What is left to try
 
 Give `EIO`.
+
+## The test
+
+[`false-enospc-beside-damage`](../../tests/bugs/answers/false-enospc-beside-damage.py) shows the first case: 49 of 50 files gave `ENOSPC`. The outage of reads has no test.

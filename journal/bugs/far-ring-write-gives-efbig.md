@@ -1,19 +1,10 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**A write through an `io_uring` at 2^62 gives `EFBIG`.**"
-no_test_yet = "It needs one such write."
+status = "fixed"
 +++
 
 # A write through an `io_uring` at 2^62 gives `EFBIG`
 
-## How it shows
+It was listed because `pwrite` succeeded at that offset, where [a ring's write was refused](far-ring-write-is-appended.md).
 
-A ring's write at 2^62 gives `EFBIG`.
-
-An independent reader of the journal and the documents found that it had no entry. It is told in [`far-ring-write-is-appended`](far-ring-write-is-appended.md).
-It takes rare calls. The promises: P60.
-
-## What is left to try
-
-Hide no end of a file.
+Since 0.6.0 [no file grows to 2^62](hidden-end-makes-huge-file.md), so `pwrite` gives `EFBIG` too, and that is the right answer. An attempt to write this bug's test found that out.
+[`far-ring-write-is-appended`](../../tests/bugs/answers/far-ring-write-is-appended.py) makes both calls, and prints their answers.

@@ -2,7 +2,7 @@
 status = "open"
 class = "false-errors"
 issue = "**With `/run` full, a change gives `EIO` or `SIGBUS` once about 256 files are unsynced, and a lock gives `ENOLCK` past 1,024.** Keep room there."
-no_test_yet = "`unlisted-change-is-accepted` and `unlisted-holder-goes-on` take the refusal for right. A test would demand success."
+scripts = ["full-run-refuses-changes"]
 +++
 
 # A full `/run` fails changes and locks
@@ -19,3 +19,7 @@ What cannot be listed for the next daemon is refused.
 ## What is left to try
 
 A change could wait for a commit, which frees the list's entries.
+
+## The test
+
+[`full-run-refuses-changes`](../../tests/bugs/answers/full-run-refuses-changes.py) had 343 of 600 stores refused. It tries no lock.

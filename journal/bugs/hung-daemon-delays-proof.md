@@ -2,7 +2,7 @@
 status = "open"
 class = "hangs"
 issue = "**With no fence agent, a node whose recalls hang can hold up other nodes for over 10 s.** Waits of 15 s have been seen, and by reading they can pass 20 s. Allow for that in timeouts."
-no_test_yet = "It was found after the last change of code. The audit shows it, by the command in the journal file."
+races = ["hung-daemon-delays-proof"]
 +++
 
 # A hung daemon delays its supervisor's proof
@@ -31,3 +31,7 @@ The hung daemon's search came 36 ms after its threads ran again. Why five of the
 ## What was tried
 
 Nothing yet. A shorter turn, or a search by the supervisor as soon as a fencer asks, are the first things to try.
+
+## The test
+
+[`hung-daemon-delays-proof`](../../tests/bugs/hangs/hung-daemon-delays-proof.py) hangs the recalls of a node that holds an `flock`. The other node waited 20 s.

@@ -2,7 +2,7 @@
 status = "open"
 class = "hangs"
 issue = "**A `fallocate` of terabytes can take over 30 s, and its node's writes to that file wait as long.** Allocate in pieces."
-no_test_yet = "`large-fallocate-gives-eio` makes such a call. A test would time a write beside it."
+scripts = ["large-fallocate-outlasts-deadline"]
 +++
 
 # A large `fallocate` outlasts 30 s, and holds up its node's writes to the file
@@ -19,3 +19,7 @@ Each 256 MiB renews the deadline, and the kernel keeps the file's lock throughou
 ## What is left to try
 
 Allocate faster. No rate is enough for every size and disk.
+
+## The test
+
+[`large-fallocate-outlasts-deadline`](../../tests/bugs/hangs/large-fallocate-outlasts-deadline.py) has a write wait for over 30 s, with the disk 20 ms away.

@@ -2,7 +2,7 @@
 status = "open"
 class = "hangs"
 issue = "**A late backup of etcd gets every node fenced, and the disk refused.**"
-no_test_yet = "It needs the steps of `undated-etcd-backup-fences-nodes`, and a demand that the farm works on."
+scripts = ["late-etcd-backup-stops-farm"]
 +++
 
 # A late backup of etcd gets every node fenced, and the disk refused
@@ -17,3 +17,7 @@ It takes several faults. The promises: P85.
 ## What is left to try
 
 A member proves that it can still write: a change of protocol.
+
+## The test
+
+[`late-etcd-backup-stops-farm`](../../tests/bugs/hangs/late-etcd-backup-stops-farm.py) takes the steps of that bug's script, and demands that the farm works on.

@@ -2,7 +2,7 @@
 status = "open"
 class = "hangs"
 issue = "**A node that unmounts can be fenced in place of leaving**, most often while it replays a dead node's journal. Nothing is lost, but that recovery starts again, and others wait about 2 s longer. Let a fencing end before unmounting."
-no_test_yet = "It was found too late for a script. One would be a race: stop the fencer as soon as it logs its replay."
+races = ["leaving-fencer-is-fenced"]
 +++
 
 # A node that unmounts during a replay is fenced
@@ -36,3 +36,7 @@ If the preemption has not been answered yet, it fails too, though it has taken e
 
 Nothing has been tried. `vacate` could preempt through a handle of its own. It could take `Fenced` for success only if that shows that its writes are out.
 Not tried either: whether the machine loses its power where only an agent fences the disk, since `sign_off` comes after the preemption.
+
+## The test
+
+[`leaving-fencer-is-fenced`](../../tests/bugs/hangs/leaving-fencer-is-fenced.py) stops the fencer as soon as it logs its replay. The store's writes are made 20 ms late, since the window lies between its barring of a key and its answer. Delaying only its answers, by 5 or 30 ms, showed nothing in 6 rounds.

@@ -2,7 +2,7 @@
 status = "open"
 class = "hangs"
 issue = "**With no watchdog, a machine that is off, frozen or cut off keeps its locks until it is back or an agent has cut its power, and calls that need them give `EIO`**, which stops a busy farm. So do removals of directories, and all calls on a shard that moves meanwhile. A new era waits likewise unless an agent lists the machines. Under `glockworks up`, a dead mount's locks can also wait for an unrelated io_uring or socket that holds files, or for a mount in another container. Set `watchdog`, or switch the machine off and run `glockworks fence NODE --is-off`."
-no_test_yet = "`far-machine-stale-mapping` makes this wait, but takes it for right. A test would time the other node's write."
+scripts = ["locks-wait-for-operator"]
 +++
 
 # With no fence agent, a dead machine's locks wait for an operator
@@ -22,3 +22,7 @@ On one machine it takes an aborted mount, a page that stays locked, or the death
 [A watchdog](../proof-by-a-watchdog.md) ends the wait, but is not the default, and a new era does not use it. [Two stages](../fencing-in-two-stages.md) would free all but its files, but [are not safe without one](paused-guest-shows-old-names.md).
 
 The waits for an unrelated ring or socket, and for a mount with another `/run`, are the cost of [missing no reader](proof-misses-a-reader.md#the-cost).
+
+## The test
+
+[`locks-wait-for-operator`](../../tests/bugs/hangs/locks-wait-for-operator.py) kills all three of a node's processes, and another node's write gives `EIO`.

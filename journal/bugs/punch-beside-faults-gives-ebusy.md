@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "false-errors"
-issue = "**A punch gives `EBUSY` while a mapping on its node is faulting on or near the range,** or a `sendfile` or `posix_fadvise` is fetching it through an `O_RDWR` descriptor. Under a debugger, or in a `read` into a mapping during a zeroing that extends the file, a store that comes too late for that can be wiped, and the next sync then fails. Before Linux 6.6, or if another FUSE mount passes the file through, a store that races the punch can fail that sync though it is kept. A punch or shrink that takes over 2.5 s can fail a fault or a read. Do not punch pages that are in use."
+issue = "**A punch gives `EBUSY` while a mapping on its node is faulting on or near the range,** or a `sendfile`, `copy_file_range` or `posix_fadvise` is fetching it through an `O_RDWR` descriptor. Under a debugger, or in a `read` into a mapping during a zeroing that extends the file, a store that comes too late for that can be wiped, and the next sync then fails. Before Linux 6.6, or if another FUSE mount passes the file through, a store that races the punch can fail that sync though it is kept. A punch or shrink that takes over 2.5 s can fail a fault or a read. Do not punch pages that are in use."
 races = ["punch-beside-faults-gives-ebusy", "punch-beside-read-ahead-gives-ebusy"]
 +++
 
@@ -35,6 +35,8 @@ GFS2 is right here, by reading, because it can keep faults out. FUSE does that o
 A second reader found that any fill of one of the punch's pages counts, if it comes through a handle that could be mapped writable. The request does not say what it is for.
 Beside two processes that kept sending the page, 130 of 133 punches were refused, and 214 of 221 beside `POSIX_FADV_WILLNEED`. Reading around a fault on another page does it too, if it asks for that page alone.
 0.1.0 refused none of these. Plain reads, read-only descriptors and other nodes cause no refusal.
+
+The source of a `copy_file_range` counts too. `audit races` does not excuse that, and [has met it](../soak-runs.md#at-48a6c50f).
 
 Failing the fill, as is done when it is for several pages, would kill a program whose fault had no reading around it.
 

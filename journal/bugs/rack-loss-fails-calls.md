@@ -2,7 +2,7 @@
 status = "open"
 class = "false-errors"
 issue = "**After a rack is lost, calls on the survivors can fail.**"
-no_test_yet = "It needs the faults of `rack-loss-stops-farm`, with no error allowed."
+scripts = ["rack-loss-fails-calls"]
 +++
 
 # After a rack is lost, calls on the survivors can fail
@@ -17,3 +17,7 @@ It takes several faults. The promises: P14, P18.
 ## What is left to try
 
 Shorten the wait of 15 s.
+
+## The test
+
+[`rack-loss-fails-calls`](../../tests/bugs/answers/rack-loss-fails-calls.py) needs an agent that takes 15 s, with which the loss of one node alone costs 20 s and no error. With an agent of 8 s, the rack's loss cost 21 s and no error. Calls that needed no dead node's lock waited 15 s.

@@ -2,7 +2,7 @@
 status = "open"
 class = "hangs"
 issue = "**A healthy node is fenced at once if its connections are refused and its sentry's datagrams are lost too.** Have firewalls drop packets, and not reject them."
-no_test_yet = "It needs `brief-resets-fence-node` with a rule that drops UDP as well."
+scripts = ["rejecting-firewall-fences-node"]
 +++
 
 # A brief firewall that resets TCP and stops UDP gets a healthy node fenced
@@ -19,3 +19,7 @@ It is what [the fix for brief resets](brief-resets-fence-node.md) has left, and 
 ## What is left to try
 
 Take only a refusal of the datagram or the sentry's own word for a death, and give silence its 5 s.
+
+## The test
+
+[`rejecting-firewall-fences-node`](../../tests/bugs/hangs/rejecting-firewall-fences-node.py) does that for two seconds.

@@ -2,7 +2,7 @@
 status = "open"
 class = "false-errors"
 issue = "**A call in a removed directory can give another error than `ENOENT`.**"
-no_test_yet = "It needs each call in a directory that another node has removed."
+scripts = ["removed-directory-wrong-error"]
 +++
 
 # A call in a removed directory can give another error than `ENOENT`
@@ -17,3 +17,7 @@ It takes plain use. The promises: P37, P62.
 ## The cause
 
 It has not been traced.
+
+## The test
+
+[`removed-directory-wrong-error`](../../tests/bugs/answers/removed-directory-wrong-error.py) tries seven calls. One differs: a `link` of a folder into the removed directory gives `EPERM`. It also shows the "(deleted)".

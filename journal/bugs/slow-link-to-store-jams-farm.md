@@ -2,7 +2,7 @@
 status = "open"
 class = "hangs"
 issue = "**A farm that is offered several times what its store's link can carry does far less than the link allows, and some calls fail** with `EIO` or `SIGBUS`. Nothing synced is lost. Ease the load until the link is mended."
-no_test_yet = "It was seen once, on 96 separate machines. A test would cap the store's link, and offer the main job at five times what is left."
+races = ["slow-link-to-store-jams-farm"]
 +++
 
 # A slow link to the store jams the farm
@@ -21,3 +21,7 @@ Nobody was fenced, every answer was right, and `fsck` was clean. The longest pha
 
 It has not been traced. Most of the wait was in writing tiles. For each task done there were 642 waits for locks and 121 calls to nodes, against 13 and 17 when the farm keeps up. Few of the tasks that began had ended by then, which raises those counts.
 [An earlier overload](../where-the-time-goes.md#with-a-worse-link-to-the-store) on a bad link looked the same, with 462 locks.
+
+## The test
+
+[`slow-link-to-store-jams-farm`](../../tests/bugs/hangs/slow-link-to-store-jams-farm.py) shows errors on one machine: 8 nodes and 160 processes, with the store's link at 20 Mbit/s each way. In its first run they did 6 tasks a second, where by arithmetic the link carries about 13, and 11 processes failed. The cores were overloaded too.

@@ -2,7 +2,7 @@
 status = "open"
 class = "false-errors"
 issue = "**SQLite's WAL mode is refused to a second node.**"
-no_test_yet = "It needs two nodes that open one database, and a demand that both succeed."
+scripts = ["sqlite-wal-is-refused"]
 +++
 
 # SQLite's WAL mode is refused to a second node
@@ -17,3 +17,7 @@ It takes plain use. The promises: P19, P30.
 ## What is left to try
 
 A sync at each unlock failed. Kill all nodes' mappers when stores are lost.
+
+## The test
+
+[`sqlite-wal-is-refused`](../../tests/bugs/answers/sqlite-wal-is-refused.py) has the second node fail with `locking protocol`.

@@ -2,7 +2,7 @@
 status = "open"
 class = "hangs"
 issue = "**Where only an agent fences the disk, a machine is switched off if its mount is stopped while it waits to begin.** Let the mount finish first."
-no_test_yet = "It needs `stopped-mount-loses-power` on a loop device, with `fencing = \"agent\"`."
+scripts = ["stopped-mount-loses-power-on-device"]
 +++
 
 # Where only an agent fences the disk, a mount that is stopped as it begins costs the power
@@ -19,3 +19,7 @@ There the agent is what stops a member's writes, so the proof that it has served
 ## What is left to try
 
 The cure for [a clean unmount](unmounted-machine-loses-power.md) should serve both.
+
+## The test
+
+[`stopped-mount-loses-power-on-device`](../../tests/bugs/hangs/stopped-mount-loses-power-on-device.py) shows it on a loop device.

@@ -2,7 +2,7 @@
 status = "open"
 class = "hangs"
 issue = "**On a detached or read-only mount point, `syncfs` and a truncate can wait for each other until `EIO`.**"
-no_test_yet = "It needs both calls in a loop after `umount -l`."
+no_test_yet = "It is known only from reading. Both calls in a loop after `umount -l`, with punches and stores to a mapping, did not show it in two runs of 10 s."
 +++
 
 # On a detached or read-only mount point, `syncfs` and a truncate can wait for each other until `EIO`
