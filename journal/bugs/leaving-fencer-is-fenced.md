@@ -39,4 +39,5 @@ Not tried either: whether the machine loses its power where only an agent fences
 
 ## The test
 
-[`leaving-fencer-is-fenced`](../../tests/bugs/hangs/leaving-fencer-is-fenced.py) stops the fencer as soon as it logs its replay. The store's writes are made 20 ms late, since the window lies between its barring of a key and its answer. Delaying only its answers, by 5 or 30 ms, showed nothing in 6 rounds.
+[`leaving-fencer-is-fenced`](../../tests/bugs/hangs/leaving-fencer-is-fenced.py) stops the fencer as soon as it logs that it is fencing, and makes the store's writes 20 ms late. The window lies between the store's barring of a key and its answer.
+A signal at the line `replaying` was nearly always too late, and showed it in 1 run of 15: the replay ended before the node came to its preemption. Late answers from the store did not help.
