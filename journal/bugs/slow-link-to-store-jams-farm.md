@@ -24,4 +24,5 @@ It has not been traced. Most of the wait was in writing tiles. For each task don
 
 ## The test
 
-[`slow-link-to-store-jams-farm`](../../tests/bugs/hangs/slow-link-to-store-jams-farm.py) shows errors on one machine: 8 nodes and 160 processes, with the store's link at 20 Mbit/s each way. In its first run they did 6 tasks a second, where by arithmetic the link carries about 13, and 11 processes failed. The cores were overloaded too.
+[`slow-link-to-store-jams-farm`](../../tests/bugs/hangs/slow-link-to-store-jams-farm.py) shows the errors on one machine, with 8 nodes, 256 processes and the store's link at 20 Mbit/s each way. It does not judge the rate.
+In one run the store sent 110 MB, which is all that the link could carry, for 226 tasks. That is 490 KB for each, with the first reads of 8 textures, the failed tasks and the final check. With 160 processes, 1 run of 11 had errors.
