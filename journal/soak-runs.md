@@ -4,6 +4,13 @@ topic = "proof"
 
 # The soak runs
 
+## At 48a6c50f
+
+The `quick` build ran on three cores, which other tests used too, from fresh seeds.
+
+`audit races` ran 2,710 races in 10 minutes, and **one failed**: a punch gave `EBUSY` beside a `copy_file_range` from that page on the same node (seed 1224400605).
+That is [a known bug](bugs/punch-beside-faults-gives-ebusy.md), of which the judge excuses only the faults. It is no regression: 0.6.0 failed 21 of 40 repeats of that seed.
+
 ## At ed48f36f
 
 An independent tester ran release builds on eight cores of an overloaded machine, from fresh seeds. No run lost synced data, read old data or left an unclean volume.
