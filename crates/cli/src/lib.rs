@@ -19,6 +19,7 @@ mod orders;
 mod ownership;
 mod progress;
 mod quota;
+mod remove;
 mod repair;
 mod revoke;
 mod roles;
@@ -64,6 +65,8 @@ enum Command {
     Fsck(volume::FsckArguments),
     /// Add up what folders and users have, by age and last use, or list files, straight from the disk
     Scan(scan::Arguments),
+    /// Take whole folders away at once, and free their room in the background
+    Remove(remove::Arguments),
     /// Check files' data against their checksums while the farm works, and add those that are missing
     #[command(after_long_help = scrub::HELP)]
     Scrub(scrub::Arguments),
@@ -159,6 +162,7 @@ fn run(command: &Command) -> Result<()> {
         Command::Drain(arguments) => orders::drain(arguments),
         Command::Fsck(arguments) => volume::fsck(arguments),
         Command::Scan(arguments) => scan::run(arguments),
+        Command::Remove(arguments) => remove::run(arguments),
         Command::Scrub(arguments) => scrub::run(arguments),
         Command::Init(arguments) => init::run(arguments),
         Command::Certify(arguments) => certify::run(arguments),

@@ -25,6 +25,7 @@ mod publishers;
 mod quotas;
 mod rejoining;
 mod releases;
+mod removals;
 mod revoking;
 mod scans;
 mod seeing;
