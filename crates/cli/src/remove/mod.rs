@@ -18,7 +18,7 @@ use rustix::fs::{AtFlags, FileType, RenameFlags, renameat_with, statat};
 use serde_json::json;
 
 use self::records::{Order, Progress, Record, Records, hidden_name};
-use self::volume::Volume;
+use self::volume::{Handle, Volume};
 use crate::inspect::NeedsAttention;
 use crate::inspect::text::{printable, table};
 use crate::wording::user_name;
@@ -101,7 +101,8 @@ fn hide(path: &Path) -> Result<Volume> {
     ensure!(FileType::from_raw_mode(top.st_mode).is_dir(), "it is not a folder; use rm");
     ensure!(top.st_dev == around.st_dev, "it is a mount point; name the folders in it");
     let volume = Volume::of(&parent_path)?;
-    let order = Order::new(volume.inside(&parent_path)?.join(name), around.st_ino, top.st_ino)?;
+    let order =
+        Order::new(volume.inside(&parent_path)?.join(name), Handle::of(&parent)?, top.st_ino)?;
     let record = Records::add(&volume, order)?;
     let hidden = hidden_name(&record.name);
     let rename = |from, to| renameat_with(&parent, from, &parent, to, RenameFlags::NOREPLACE);

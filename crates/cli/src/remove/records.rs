@@ -19,7 +19,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use xattr::FileExt;
 
-use super::volume::{Volume, open_beneath};
+use super::volume::{Handle, Volume, open_beneath};
 
 const FOLDER: &str = ".removals";
 const PROGRESS: &str = "user.progress";
@@ -31,7 +31,7 @@ const RECORD_BYTES_MAX: u64 = 1 << 20;
 pub struct Order {
     /// From the volume's root. It need not be UTF-8.
     path: Vec<u8>,
-    pub parent_inode: u64,
+    pub parent: Handle,
     pub top_inode: u64,
     /// The caller's, with the main one first.
     pub groups: Vec<u32>,
@@ -70,10 +70,10 @@ fn whole_file(kind: i32) -> libc::flock {
 }
 
 impl Order {
-    pub fn new(path: PathBuf, parent_inode: u64, top_inode: u64) -> Result<Self> {
+    pub fn new(path: PathBuf, parent: Handle, top_inode: u64) -> Result<Self> {
         ensure!(!path.starts_with(FOLDER), "it holds the list of removals");
         let path = path.into_os_string().into_encoded_bytes();
-        Ok(Self { path, parent_inode, top_inode, groups: own_groups()?, own_inode: 0 })
+        Ok(Self { path, parent, top_inode, groups: own_groups()?, own_inode: 0 })
     }
 
     pub fn path(&self) -> &Path {

@@ -1,17 +1,31 @@
-//! Finding a volume's root among this machine's mounts.
+//! Finding a volume's root among this machine's mounts, and folders beneath it.
 
 use std::fs::File;
-use std::os::fd::AsFd;
+use std::io;
+use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
+use glockworks_machine::linux::own_mount::{node_and_generation, open_by_handle};
 use glockworks_mount::TYPES;
 use procfs::process::{MountInfo, Process};
 use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
+use serde::{Deserialize, Serialize};
 
 pub struct Volume {
     pub mount_point: PathBuf,
     device: String,
+}
+
+/// Stands for one inode on every node, wherever it is moved.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handle((u64, u32));
+
+impl Handle {
+    pub fn of(file: &File) -> io::Result<Self> {
+        node_and_generation(file).map(Self)
+    }
 }
 
 /// Follows no link, and enters no other mount.
@@ -67,6 +81,17 @@ impl Volume {
     /// From the volume's root, for a path that has no links.
     pub fn inside<'a>(&self, path: &'a Path) -> Result<&'a Path> {
         Ok(path.strip_prefix(&self.mount_point)?)
+    }
+
+    /// From the volume's root, or `None` if the folder has been removed. Only root can ask.
+    pub fn locate(&self, Handle((node, generation)): Handle) -> Result<Option<PathBuf>> {
+        let (root, flags) = (File::open(&self.mount_point)?, libc::O_RDONLY | libc::O_DIRECTORY);
+        let folder = match open_by_handle(root.as_raw_fd(), node, generation, flags) {
+            Err(error) if error.raw_os_error() == Some(libc::ESTALE) => return Ok(None),
+            opened => File::from(opened?),
+        };
+        let path = std::fs::read_link(format!("/proc/self/fd/{}", folder.as_raw_fd()))?;
+        Ok((folder.metadata()?.nlink() > 0).then_some(self.inside(&path)?.into()))
     }
 
     pub fn open_folder(&self, inside: &Path) -> rustix::io::Result<File> {

@@ -2,9 +2,9 @@
 
 use std::ffi::OsStr;
 use std::fs::File;
-use std::os::unix::fs::MetadataExt;
+use std::io;
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -15,7 +15,7 @@ use rustix::io::Errno;
 use super::clearing::{clear, is_named};
 use super::for_each;
 use super::records::{Record, Records, hidden_name, own_groups};
-use super::volume::Volume;
+use super::volume::{Handle, Volume};
 use crate::AlreadyReported;
 
 const NOTE_EVERY: Duration = Duration::from_secs(1);
@@ -30,7 +30,7 @@ fn command_to_resume(volume: &Volume) -> Command {
 }
 
 /// The worker keeps no pipe of its caller's open, and hears nothing from the terminal.
-pub fn start(volume: &Volume) -> std::io::Result<()> {
+pub fn start(volume: &Volume) -> io::Result<()> {
     let mut command = command_to_resume(volume);
     command.process_group(0).stdout(Stdio::null()).stderr(Stdio::null()).spawn().map(drop)
 }
@@ -40,12 +40,13 @@ pub fn resume(volume: &Volume) -> Result<()> {
     let (user, groups) = (geteuid(), own_groups()?);
     for_each(records.all()?, |record| {
         let record = record?;
-        if record.user == user.as_raw() {
-            let has_gained = groups.iter().any(|it| !record.order.groups.contains(it));
-            return if has_gained && !user.is_root() { Ok(()) } else { finish(volume, &record) };
-        }
-        if !user.is_root() || record.is_taken()? {
+        let is_own = record.user == user.as_raw();
+        let has_gained = groups.iter().any(|it| !record.order.groups.contains(it));
+        if !user.is_root() && (!is_own || has_gained) || record.is_taken()? {
             return Ok(());
+        }
+        if is_own {
+            return finish(volume, &record, find_parent(volume, &record)?);
         }
         let option = std::ffi::OsString::from_iter(["--record=".as_ref(), &*record.name]);
         let status = command_to_resume(volume).arg(option).status()?;
@@ -64,58 +65,58 @@ pub fn resume_as_owner(volume: &Volume, name: &OsStr) -> Result<()> {
     let mut groups = Vec::from_iter(record.order.groups.iter().copied().map(Gid::from));
     groups.retain(|it| allowed.contains(it));
     ensure!(!groups.is_empty(), "{}, whose removal waits, has none of its groups here", user.name);
+    let parent = find_parent(volume, &record)?;
     setgroups(&groups).and_then(|()| setgid(groups[0])).and_then(|()| setuid(user.uid))?;
-    finish(volume, &record)
+    finish(volume, &record, parent)
 }
 
-fn finish(volume: &Volume, record: &Record) -> Result<()> {
+/// The folder around the tree, which only root can follow if that has moved. `None` if it has gone.
+fn find_parent(volume: &Volume, record: &Record) -> Result<Option<PathBuf>> {
+    let path = record.order.path().parent().unwrap_or(Path::new(""));
+    match geteuid().is_root() && !matches!(open_parent(volume, record, path), Ok(Some(_))) {
+        true => volume.locate(record.order.parent),
+        false => Ok(Some(path.into())),
+    }
+}
+
+/// `None` if it is not there.
+fn open_parent(volume: &Volume, record: &Record, path: &Path) -> io::Result<Option<File>> {
+    match volume.open_folder(path) {
+        Ok(found) => Ok((Handle::of(&found)? == record.order.parent).then_some(found)),
+        Err(Errno::NOENT | Errno::STALE | Errno::NOTDIR | Errno::LOOP | Errno::XDEV) => Ok(None),
+        Err(error) => Err(error.into()),
+    }
+}
+
+fn finish(volume: &Volume, record: &Record, parent: Option<PathBuf>) -> Result<()> {
     if !record.take()? {
         return Ok(());
     }
-    let (order, hidden, mut progress) =
-        (&record.order, hidden_name(&record.name), record.progress()?);
-    let parent = match open_parent(volume, record)? {
-        Ok(parent) => parent,
-        Err(problem) => {
-            progress.problem = Some(problem);
-            return record.note(&progress);
-        }
-    };
-    let is_there = || is_named(&parent, &hidden, order.top_inode);
-    // One that has failed is not tried again, but its record goes when its tree does.
-    if progress.problem.is_none() {
-        let (mut noted, mut leftovers) = (Instant::now(), None);
-        for _ in 0..PASSES {
-            let count = || {
-                progress.removed += 1;
-                if noted.elapsed() >= NOTE_EVERY {
-                    let _may_find_no_room = record.note(&progress);
-                    noted = Instant::now();
-                }
-            };
-            leftovers = clear(&parent, &hidden, order.top_inode, count)?;
-        }
-        if is_there()? {
-            progress.problem = Some(leftovers.unwrap_or("it is still being changed".into()));
-            record.note(&progress)?;
-        }
-    }
-    if is_there()? {
+    let Some(path) = parent else { return record.discard() };
+    let parent = open_parent(volume, record, &path);
+    let Some(parent) = parent.with_context(|| format!("cannot open /{}", path.display()))? else {
         return Ok(());
+    };
+    let (hidden, top) = (hidden_name(&record.name), record.order.top_inode);
+    let (mut progress, mut noted, mut leftovers) = (record.progress()?, Instant::now(), None);
+    // One that has failed is not tried again, but its record goes when its tree does.
+    let passes = if progress.problem.is_none() { PASSES } else { 0 };
+    for _ in 0..passes {
+        let count = || {
+            progress.removed += 1;
+            if noted.elapsed() >= NOTE_EVERY {
+                let _may_find_no_room = record.note(&progress);
+                noted = Instant::now();
+            }
+        };
+        leftovers = clear(&parent, &hidden, top, count)?;
     }
-    parent.sync_all()?;
-    record.discard()
-}
-
-/// The inner error will not pass by itself.
-fn open_parent(volume: &Volume, record: &Record) -> Result<Result<File, String>> {
-    let path = record.order.path().parent().unwrap_or(Path::new(""));
-    Ok(match volume.open_folder(path) {
-        Ok(parent) if parent.metadata()?.ino() == record.order.parent_inode => Ok(parent),
-        Ok(_) | Err(Errno::NOENT | Errno::NOTDIR | Errno::LOOP | Errno::XDEV) => {
-            Err("the folder around it has been moved or removed".into())
-        }
-        Err(Errno::ACCESS) => Err("its user may not open the folder around it".into()),
-        Err(error) => return Err(error.into()),
-    })
+    if !is_named(&parent, &hidden, top)? {
+        parent.sync_all()?;
+        record.discard()?;
+    } else if progress.problem.is_none() {
+        progress.problem = Some(leftovers.unwrap_or("it is still being changed".into()));
+        record.note(&progress)?;
+    }
+    Ok(())
 }

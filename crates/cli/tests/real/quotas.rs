@@ -151,6 +151,8 @@ fn df_and_status_show_a_quota_and_a_mapping_that_reads_takes_none_of_it() {
     fs::create_dir_all(show(0, "shot")).unwrap();
     quota("set --bytes 8M --files 100", &show(0, "")).succeeds();
     quota("set", &show(0, "shot")).succeeds();
+    let moved = Job::start(shell("mv shows/comet/shot shot").current_dir(farm.on(1, ""))).fails();
+    assert!(moved.contains("not permitted"), "a copy would have no quota: {moved}");
     let frame = File::create_new(show(1, "shot/frame")).unwrap();
     frame.set_len(64 * MEGABYTE as u64).unwrap();
     #[expect(unsafe_code, reason = "mapping a file")]

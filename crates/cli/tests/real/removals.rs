@@ -170,15 +170,17 @@ fn another_node_finishes_a_dead_ones_removal_with_only_the_rights_of_who_asked()
         $GLOCKWORKS remove --resume .; test -e home/.removing-copy/roots/file
         mv home/.removing-copy home/.removing-$name; mv home/record $record"#;
     run(&farm, 1, forge).succeeds();
-    run(&farm, 1, "$GLOCKWORKS remove --resume .").succeeds();
-    let left = farm.on(1, "").join(hidden);
+    run(&farm, 1, "mkdir moved && mv home moved && mkdir home").succeeds();
+    // Its new kernel knows none of these folders.
+    farm.up("").succeeds();
+    run(&farm, 0, "$GLOCKWORKS remove --resume .").succeeds();
+    let left = farm.on(1, "moved").join(hidden);
     assert_eq!(names(&left), ["groups", "roots"]);
     let [failed] = &removals(&farm, 1)[..] else { panic!("only one is a record") };
     assert_eq!([&failed["state"], &failed["user"]], [&json!("failed"), &json!(65534)]);
     assert!(failed["problem"].as_str().unwrap().starts_with("2 left"), "{failed}");
-    fs::remove_dir_all(left).unwrap();
+    fs::remove_dir_all(farm.on(1, "moved")).unwrap();
     run(&farm, 1, "$GLOCKWORKS remove --resume .").succeeds();
     assert!(removals(&farm, 1).is_empty());
-    farm.up("").succeeds();
     farm.stop_and_check();
 }

@@ -128,7 +128,7 @@ impl Place {
         let found = rustix::fs::open(&self.mount_point, flags, Mode::empty())?;
         let is_ours = self.is_on_our_file_system(&found)?
             // Beneath a bind of one folder, the others have no `..`.
-            && node_of(&found)? == ROOT_NODE;
+            && node_and_generation(&found)?.0 == ROOT_NODE;
         is_ours.then_some(found).ok_or_else(|| io::Error::other("the mount point leads elsewhere"))
     }
 
@@ -169,7 +169,7 @@ fn handle_of(node: u64, generation: u32) -> [u32; 5] {
 }
 
 #[expect(unsafe_code, reason = "there is no safe wrapper for this call")]
-fn node_of(file: &OwnedFd) -> io::Result<u64> {
+pub fn node_and_generation(file: &impl AsRawFd) -> io::Result<(u64, u32)> {
     let (mut handle, mut mount) = (handle_of(0, 0), 0_i32);
     // SAFETY: the kernel writes one number to `mount`, and no more of `handle` than its first field says.
     Errno::result(unsafe {
@@ -182,11 +182,11 @@ fn node_of(file: &OwnedFd) -> io::Result<u64> {
             libc::AT_EMPTY_PATH,
         )
     })?;
-    Ok(u64::from(handle[2]) << 32 | u64::from(handle[3]))
+    Ok((u64::from(handle[2]) << 32 | u64::from(handle[3]), handle[4]))
 }
 
 #[expect(unsafe_code, reason = "there is no safe wrapper for this call")]
-fn open_by_handle(mount: RawFd, node: u64, generation: u32, flags: i32) -> io::Result<OwnedFd> {
+pub fn open_by_handle(mount: RawFd, node: u64, generation: u32, flags: i32) -> io::Result<OwnedFd> {
     let (handle, flags) = (handle_of(node, generation), flags | libc::O_CLOEXEC);
     // SAFETY: the kernel only reads `handle`, and no more of it than its first field says.
     let descriptor = Errno::result(unsafe {

@@ -16,6 +16,7 @@ use crate::stage::{Node, ROOMY, bytes, heat, seconds, tell};
 
 const OVER: Failure = Failure::Refused(Error::OverQuota);
 const CROSSES: Outcome = Err(Failure::Refused(Error::CrossesTrees));
+const STRANDS: Outcome = Err(Failure::Refused(Error::NotPermitted));
 const BLOCK: usize = 4096;
 const COUNT_ONLY: Change = Change::Set { blocks: None, files: None };
 
@@ -119,7 +120,7 @@ fn a_tree_counts_towards_those_around_it_and_no_name_crosses_its_border() {
         let (from, to) = (Name::new(shot, "inner"), Name::new(show, "moved"));
         assert_eq!(b.rename(from.clone(), to.clone()).await, CROSSES);
         assert_eq!(b.mount.call(Call::Link(inner, to.clone())).await, CROSSES);
-        assert_eq!(b.rename(Name::new(show, "shot"), b.name("shot")).await, CROSSES);
+        assert_eq!(b.rename(Name::new(show, "shot"), b.name("shot")).await, STRANDS);
         c.mount.change_quota(shot, Subject::Tree, Change::Remove).await;
         b.rename(from, to.clone()).await.unwrap();
         assert_eq!(a.mount.check_count(show).await, Amount { blocks: 11, files: 4 });
@@ -127,6 +128,24 @@ fn a_tree_counts_towards_those_around_it_and_no_name_crosses_its_border() {
         b.rename(to, b.name("free")).await.unwrap();
         b.append(outer, bytes(1, 100 * BLOCK)).await.unwrap();
         assert_eq!(a.mount.quotas(a.root, Subject::All { from: Account(0) }).await, []);
+    });
+}
+
+#[test]
+fn no_folder_with_a_quota_in_it_is_left_for_mv_to_copy() {
+    tell(ROOMY, async |_, [a, b, c]| {
+        let (shows, archive) =
+            (a.folder(a.root, "shows").await, a.show(a.root, "archive", COUNT_ONLY).await);
+        let show = a.show(shows, "show", blocks(8)).await;
+        let plain = a.folder(a.root, "plain").await;
+        a.show(plain, "gone", COUNT_ONLY).await;
+        a.does(Call::RemoveDirectory(Name::new(plain, "gone"))).await;
+        let archived = Name::new(archive, "moved");
+        assert_eq!(b.rename(Name::new(shows, "show"), archived.clone()).await, STRANDS);
+        assert_eq!(b.rename(b.name("shows"), archived.clone()).await, STRANDS);
+        assert_eq!(b.rename(b.name("plain"), archived).await, CROSSES);
+        b.rename(Name::new(shows, "show"), Name::new(plain, "renamed")).await.unwrap();
+        assert_eq!(c.fill_quota(c.create(show, "file").await).await, 8);
     });
 }
 

@@ -47,6 +47,22 @@ pub(crate) async fn nearest_top(
     Err(calls.node.geometry.inode_place(directory.0).damage("is its own ancestor").into())
 }
 
+/// Why a directory may not cross a border. Told only that, `mv` would copy it and remove the original,
+/// and with that any quota in it. Call with no inode's lock held.
+pub(super) async fn refusal_to_cross(calls: &Rc<Calls>, directory: InodeId) -> Attempt<Error> {
+    let table = calls.node.space.limits.table().unwrap_or_default();
+    for tree in table.trees() {
+        let is_moved = |it| (it == directory.0).then_some(tree);
+        match nearest_top(calls, InodeId(table.quotas[&tree].top), is_moved).await {
+            Ok(Some(_)) => return Ok(Error::NotPermitted),
+            // The table keeps a removed top until its next change.
+            Ok(None) | Err(Setback::Failed(Error::NotFound | Error::Stale)) => {}
+            Err(setback) => return Err(setback),
+        }
+    }
+    Ok(Error::CrossesTrees)
+}
+
 /// What a call finds out before it takes its locks.
 pub(super) struct Borders {
     table: Option<Rc<Table>>,

@@ -13,7 +13,7 @@ use glockworks_format::Inode;
 
 use self::ancestry::Ancestry;
 use self::hosted::{SentRename, count_move, whose_host, worth_attracting};
-use super::borders::Borders;
+use super::borders::{Borders, refusal_to_cross};
 use super::remove::{check_expected, check_type};
 use super::{Names, links};
 use crate::access::Credentials;
@@ -201,6 +201,11 @@ impl Names {
                 Err(Setback::Failed(Error::Denied | Error::NotPermitted)) if is_guess => {
                     hosts_can_do_it = false;
                     continue;
+                }
+                Err(Setback::Failed(Error::CrossesTrees)) if child.is_directory() => {
+                    self.confirm_names(&locks, &rename).await?;
+                    drop((locks, gates, ancestry));
+                    return Err(Box::pin(refusal_to_cross(&self.calls, child.inode)).await?.into());
                 }
                 // The two names were read at different times, and may never have stood so together.
                 Err(refusal) => return self.confirm_names(&locks, &rename).await.and(Err(refusal)),
