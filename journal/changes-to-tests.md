@@ -1593,3 +1593,10 @@ This is a model's reading, at 1673dd32. It had written none of these changes, an
 | `large_farms::a_hosts_death_loses_no_line…` (b7e017c6) | As strict as the foster's story. The dead node hosts all 100 logs that are timed, which is now asserted, and the 500 ms and the contents are the same. It may host up to 100 more that are not timed. The assertion comes two rounds of appends before the kill |
 | `bad_input`'s line 9 | As strict. `tls` is on line 9 of the template |
 | The allocator's `contents_survive_growing_shrinking_and_changing_threads` | Stricter. Its blocks still go from a loop to a thread and back, with the same checks. That thread now frees into the arena while the owner takes from it, and the test asserts that the arena is used. That the churn outgrows the arena is only a comment, so the owner's fall back on the system is not certain to be run |
+
+## With quotas that `mv` cannot end
+
+| Test | Change |
+|---|---|
+| `quotas::a_tree_counts_towards_those_around_it_and_no_name_crosses_its_border` | A top's rename across a border must now give `NotPermitted`, in place of `CrossesTrees`, which [made `mv` copy it](bugs/mv-ends-a-quota.md). Files and links are judged as before |
+| `df_and_status_show_a_quota…` | Stricter. It also requires that `mv` of a top fails |
