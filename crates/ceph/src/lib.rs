@@ -33,6 +33,7 @@ pub use self::image::Snapshot;
 use self::image::{Access, Image};
 use self::pool::Pool;
 use self::readers::Reader;
+pub use self::readers::snapshot_in_use;
 
 const OPTIONS: [(&str, &str); 10] = [
     ("ms_async_op_threads", "1"),
@@ -244,7 +245,7 @@ impl CephClient {
         self.connected(|settings, pool| settings.snapshots(pool))
     }
 
-    /// Refused while a live process has it open.
+    /// Gives [`snapshot_in_use`] while a live process has it open.
     pub fn delete_snapshot(&self, name: &str) -> DiskFuture<()> {
         let name = name.to_owned();
         self.connected(move |settings, pool| {

@@ -54,10 +54,14 @@ impl Reader {
     }
 }
 
+pub fn snapshot_in_use(name: &str) -> DiskError {
+    DiskError::Unfit(format!("{name} is in use; unmount it everywhere first"))
+}
+
 pub fn delete_unread(image: &Image, snapshot: &Snapshot) -> Result<(), DiskError> {
     let (pool, object, name) = (&image.pool, object_of(snapshot), &snapshot.name);
     if Watch::does_anybody_answer(pool, &object).map_err(failure)? {
-        return Err(DiskError::Unfit(format!("{name} is in use; unmount it everywhere first")));
+        return Err(snapshot_in_use(name));
     }
     // A full pool refuses only a new object, and then there has been no reader.
     unless(pool.change_entry(&object, (NOTICE, Some("yes")), None), is_full).map_err(failure)?;

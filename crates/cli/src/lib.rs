@@ -80,7 +80,7 @@ enum Command {
     /// Limit what a directory tree or a user may store, and show how much they have
     #[command(subcommand)]
     Quota(quota::Quota),
-    /// Take, list, mount and delete snapshots of the volume
+    /// Take, list, mount and delete snapshots of the volume, or keep a schedule of them
     #[command(subcommand)]
     Snapshot(snapshot::Snapshot),
     /// Make an earlier release's volume, and its records in etcd, fit for this release
@@ -138,7 +138,7 @@ pub fn main() -> ExitCode {
         Err(error) if error.is::<AlreadyReported>() => ExitCode::FAILURE,
         Err(error) if error.is::<inspect::NeedsAttention>() => ExitCode::from(3),
         Err(error) => {
-            logging::say(&format!("glockworks: {}", one_line(&error)));
+            complain(&error);
             ExitCode::FAILURE
         }
     };
@@ -183,6 +183,10 @@ fn run(command: &Command) -> Result<()> {
         Command::Completions(arguments) => manual::completions(arguments),
         Command::Manual(arguments) => manual::pages(arguments),
     }
+}
+
+fn complain(error: &anyhow::Error) {
+    logging::say(&format!("glockworks: {}", one_line(error)));
 }
 
 /// The error and its causes, leaving out those that it has already quoted.

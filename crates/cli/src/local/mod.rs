@@ -13,7 +13,7 @@ pub mod addresses;
 pub mod ceph;
 pub mod down;
 mod etcd;
-mod mounts;
+pub mod mounts;
 mod placement;
 pub mod process;
 mod settings;

@@ -10,13 +10,18 @@ use nix::mount::{MntFlags, umount2};
 
 /// Every FUSE mount.
 pub fn all() -> Result<Vec<PathBuf>> {
+    of_type("fuse")
+}
+
+/// The mounts whose type begins so.
+pub fn of_type(start: &str) -> Result<Vec<PathBuf>> {
     let unescaped = |path: &str| {
         let escapes = [("\\040", " "), ("\\011", "\t"), ("\\012", "\n"), ("\\134", "\\")];
         escapes.iter().fold(path.to_owned(), |path, (code, text)| path.replace(code, text)).into()
     };
     let table = String::from_utf8_lossy(&std::fs::read("/proc/self/mounts")?).into_owned();
     let mounts = table.lines().filter_map(|line| match line.split(' ').collect::<Vec<_>>()[..] {
-        [_, path, kind, ..] if kind.starts_with("fuse") => Some(unescaped(path)),
+        [_, path, kind, ..] if kind.starts_with(start) => Some(unescaped(path)),
         _ => None,
     });
     Ok(mounts.collect())

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use glockworks_ceph::CephClient;
+use glockworks_ceph::{CephClient, snapshot_in_use};
 
 use super::hold::while_held;
 use super::{Listed, Opened, Refusal};
@@ -29,7 +29,7 @@ pub async fn create(config: &Config, client: &CephClient, name: &str) -> Result<
 
 pub async fn list(config: &Config, client: &CephClient) -> Result<Vec<Listed>> {
     // The client itself waits for good.
-    Wiring::new(config, None)?.reach_disk().await?;
+    Wiring::for_any_machine(config, None)?.reach_disk().await?;
     let listed = client.snapshots().await?.into_iter().map(|snapshot| Listed {
         name: snapshot.name.trim_end_matches(UNFINISHED).to_owned(),
         time: snapshot.taken,
@@ -44,8 +44,20 @@ async fn find(config: &Config, client: &CephClient, name: &str) -> Result<Listed
 }
 
 pub async fn delete(config: &Config, client: &CephClient, name: &str) -> Result<()> {
+    // Any machine may read a snapshot, but this is an order.
+    Wiring::new(config, None)?;
     let ending = if find(config, client, name).await?.is_whole { "" } else { UNFINISHED };
-    Ok(client.delete_snapshot(&format!("{name}{ending}")).await?)
+    let in_ceph = format!("{name}{ending}");
+    let deleted = client.delete_snapshot(&in_ceph).await;
+    ensure!(deleted != Err(snapshot_in_use(&in_ceph)), Refusal::InUse(name.to_owned()));
+    Ok(deleted?)
+}
+
+pub async fn withdraw(config: &Config, client: &CephClient, name: &str) -> Result<()> {
+    if find(config, client, name).await?.is_whole {
+        client.rename_snapshot(name, &format!("{name}{UNFINISHED}")).await?;
+    }
+    Ok(())
 }
 
 pub async fn open(config: &Config, client: &CephClient, name: &str) -> Result<Opened> {

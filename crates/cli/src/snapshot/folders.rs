@@ -11,10 +11,9 @@ use anyhow::{Context, Result, anyhow, ensure};
 use glockworks_disk::{DeviceClient, StoreClient};
 use glockworks_runtime::{now, sleep};
 use glockworks_store::StoreSettings;
-use tokio::sync::oneshot;
 
 use super::hold::while_held;
-use super::{Listed, Opened, Refusal};
+use super::{Listed, Opened, Refusal, aside};
 use crate::config::Config;
 use crate::{ownership, roles};
 
@@ -86,6 +85,15 @@ fn is_ours(folder: &Path) -> bool {
 
 pub async fn delete(config: &Config, name: &str) -> Result<()> {
     Folder::lock(config, name).await?.remove().await
+}
+
+pub fn withdraw(config: &Config, name: &str) -> Result<()> {
+    let path = root(config)?.join(name);
+    if path.join(WHOLE).exists() {
+        fs::remove_file(path.join(WHOLE))?;
+        File::open(path)?.sync_all()?;
+    }
+    Ok(())
 }
 
 pub async fn open(config: &Config, name: &str) -> Result<Opened> {
@@ -164,10 +172,7 @@ impl<'a> Folder<'a> {
     }
 
     async fn remove(&self) -> Result<()> {
-        if self.path.join(WHOLE).exists() {
-            fs::remove_file(self.path.join(WHOLE))?;
-            self.lock.sync_all()?;
-        }
+        withdraw(self.config, self.name)?;
         self.run(&self.config.snapshots.delete, Duration::ZERO).await?;
         fs::remove_dir_all(&self.path)
             .with_context(|| format!("cannot remove {}", self.path.display()))
@@ -183,9 +188,7 @@ impl<'a> Folder<'a> {
         command.args(["--signal=KILL", &limit.as_secs_f64().to_string(), "sh", "-ec", script]);
         command.env("NAME", self.name).env("SOURCE", source).env("TARGET", self.path.join(DISK));
         command.current_dir(&self.config.folder).stdin(Stdio::null());
-        let (sender, status) = oneshot::channel();
-        std::thread::spawn(move || sender.send(command.status()));
-        let status = status.await?.context("cannot run `timeout`")?;
+        let status = aside(move || command.status()).await.context("cannot run `timeout`")?;
         ensure!(status.success(), "`{script}` failed ({status})");
         Ok(())
     }

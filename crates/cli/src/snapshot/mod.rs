@@ -5,24 +5,36 @@ mod ceph;
 mod folders;
 mod hold;
 mod mount;
+mod schedule;
+mod serve;
 pub mod settings;
 
 use std::any::Any;
 use std::rc::Rc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use glockworks_disk::Disk;
-use glockworks_runtime::block_on;
+use glockworks_runtime::{block_on, now, sleep};
+use tokio::sync::oneshot;
 
 use crate::config::{Config, ConfigArgument};
 
 const LONGEST_NAME: usize = 64;
+/// For every `snapshot serve` to notice that a snapshot is withdrawn, and let go of it.
+const WITHDRAWAL_PATIENCE: Duration = Duration::from_secs(60);
+const WITHDRAWAL_POLL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Subcommand)]
 pub enum Snapshot {
     /// Take a snapshot of all that has been synced, while the farm runs
-    Create(Named),
+    Create {
+        #[command(flatten)]
+        config: ConfigArgument,
+        /// The snapshot's name
+        #[arg(value_parser = new_name)]
+        name: String,
+    },
     /// Show each snapshot's name and time, the oldest first
     #[command(alias = "ls")]
     List(ListArguments),
@@ -31,6 +43,10 @@ pub enum Snapshot {
     /// Delete a snapshot
     #[command(alias = "rm")]
     Delete(Named),
+    /// Take a scheduled snapshot if one is due, and delete the scheduled ones that no rule keeps
+    Rotate(schedule::Arguments),
+    /// Show the scheduled snapshots to this machine's users in a folder, and mount each on demand
+    Serve(serve::Arguments),
     /// Make this new cluster the owner of its disk, which is a restored copy of another's
     Adopt(ConfigArgument),
     /// People try this, and the nearest real word is `create`.
@@ -75,8 +91,13 @@ pub struct Opened {
     _keepers: Box<dyn Any>,
 }
 
-/// It becomes a folder's name, and a word of the operator's commands.
+/// That of any snapshot, scheduled or not.
 pub fn name(text: &str) -> Result<String, String> {
+    schedule::time_of(text).map_or_else(|| new_name(text), |_| Ok(text.to_owned()))
+}
+
+/// It becomes a folder's name, and a word of the operator's commands.
+fn new_name(text: &str) -> Result<String, String> {
     let is_plain = text.starts_with(|first: char| first.is_ascii_alphanumeric())
         && text.chars().all(|it| it.is_ascii_alphanumeric() || "-_.:+".contains(it));
     match is_plain && text.len() <= LONGEST_NAME {
@@ -89,18 +110,16 @@ pub fn name(text: &str) -> Result<String, String> {
 
 pub fn run(command: &Snapshot) -> Result<()> {
     match command {
-        Snapshot::Create(Named { config, name }) => {
-            let held = block_on(create(&config.load()?, name))?;
-            println!("Took the snapshot {name}. Writes were held for {:.2} s.", held.as_secs_f64());
-        }
+        Snapshot::Create { config, name } => block_on(create(&config.load()?, name))?,
         Snapshot::List(ListArguments { config, json }) => {
             print(block_on(list(&config.load()?))?, *json);
         }
         Snapshot::Mount(arguments) => mount::run(arguments)?,
-        Snapshot::Delete(Named { config, name }) => {
-            block_on(delete(&config.load()?, name))?;
-            println!("Deleted the snapshot {name}.");
+        Snapshot::Delete(Named { config, name }) => block_on(delete(&config.load()?, name))?,
+        Snapshot::Rotate(schedule::Arguments { config, rules }) => {
+            block_on(schedule::rotate(&config.load()?, rules))?;
         }
+        Snapshot::Serve(arguments) => serve::run(arguments)?,
         Snapshot::Restore { .. } => anyhow::bail!(
             "no snapshot replaces the volume in place; to get files back, run `glockworks snapshot \
              mount NAME FOLDER` and copy them, and for the whole volume see docs/backup.md"
@@ -110,11 +129,13 @@ pub fn run(command: &Snapshot) -> Result<()> {
     Ok(())
 }
 
-async fn create(config: &Config, name: &str) -> Result<Duration> {
-    match config.ceph_client() {
-        Some(client) => ceph::create(config, &client, name).await,
-        None => folders::create(config, name).await,
-    }
+async fn create(config: &Config, name: &str) -> Result<()> {
+    let held = match config.ceph_client() {
+        Some(client) => ceph::create(config, &client, name).await?,
+        None => folders::create(config, name).await?,
+    };
+    println!("Took the snapshot {name}. Writes were held for {:.2} s.", held.as_secs_f64());
+    Ok(())
 }
 
 async fn list(config: &Config) -> Result<Vec<Listed>> {
@@ -125,10 +146,36 @@ async fn list(config: &Config) -> Result<Vec<Listed>> {
 }
 
 async fn delete(config: &Config, name: &str) -> Result<()> {
-    match config.ceph_client() {
+    let attempt = async || match config.ceph_client() {
         Some(client) => ceph::delete(config, &client, name).await,
         None => folders::delete(config, name).await,
+    };
+    let is_in_use = |it: &Result<()>| matches!(it, Err(it) if matches!(it.downcast_ref(), Some(Refusal::InUse(_))));
+    let mut outcome = attempt().await;
+    if is_in_use(&outcome) && schedule::time_of(name).is_some() {
+        withdraw(config, name).await.context("cannot take it from its readers")?;
+        let began = now();
+        while is_in_use(&outcome) && began.elapsed() < WITHDRAWAL_PATIENCE {
+            sleep(WITHDRAWAL_POLL).await;
+            outcome = attempt().await;
+        }
     }
+    outcome.map(|()| println!("Deleted the snapshot {name}."))
+}
+
+/// Makes it unfinished. Nobody can open it any more, and `snapshot serve` unmounts it.
+async fn withdraw(config: &Config, name: &str) -> Result<()> {
+    match config.ceph_client() {
+        Some(client) => ceph::withdraw(config, &client, name).await,
+        None => folders::withdraw(config, name),
+    }
+}
+
+/// For work that blocks.
+async fn aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    let (sender, outcome) = oneshot::channel();
+    std::thread::spawn(move || sender.send(work()).is_ok());
+    outcome.await.expect("the thread answers")
 }
 
 pub async fn open(config: &Config, name: &str) -> Result<Opened> {
@@ -160,6 +207,8 @@ enum Refusal {
     Taken(String),
     #[error("the snapshot {0} was never finished, and cannot be trusted; delete it")]
     Unfinished(String),
-    #[error("the snapshot {0} is in use; unmount it, or wait for the command that has it")]
+    #[error(
+        "the snapshot {0} is in use; unmount it everywhere, or wait for the command that has it"
+    )]
     InUse(String),
 }

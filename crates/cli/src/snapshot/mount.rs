@@ -7,7 +7,7 @@ use std::io::{self, Read, Seek};
 use std::net::{IpAddr, Ipv4Addr};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::rc::Rc;
 use std::time::UNIX_EPOCH;
 
@@ -19,12 +19,12 @@ use glockworks_disk::salvage::SalvagingDisk;
 use glockworks_format::{Adopted, Repair, adopt, read_geometry};
 use glockworks_fs::JournalRecovery;
 use glockworks_mount::{MountSettings, NodeSettings, Restrictions};
+use glockworks_net::{Authority, TcpNetwork, Tls, Transport};
 use glockworks_runtime::block_on;
 
 use super::Named;
 use crate::config::Config;
 use crate::roles;
-use crate::wiring::Wiring;
 
 const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 
@@ -55,20 +55,35 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 
 fn start_server(config: &Config, name: &str, mount_point: &Path) -> Result<()> {
     let mut log = tempfile::tempfile()?;
-    let mut command = Command::new(std::env::current_exe()?);
-    command.args(["snapshot", "mount", "--foreground", "--config"]).arg(config.path());
-    command.arg(name).arg(std::path::absolute(mount_point)?).current_dir("/").process_group(0);
-    command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log.try_clone()?);
-    let mut server = command.spawn()?;
-    if server.stdout.take().expect("it is piped").read(&mut [0])? > 0 {
+    if start_daemon(config, name, mount_point, log.try_clone()?.into())?.is_some() {
         let folder = mount_point.display();
         println!("The snapshot {name} is at {folder}, until `umount {folder}`.");
         return Ok(());
     }
-    server.wait()?;
     log.rewind()?;
     io::copy(&mut log, &mut io::stderr())?;
     bail!(crate::AlreadyReported)
+}
+
+/// Returns once the files are there, or with `None` once the `log` says why not.
+pub fn start_daemon(
+    config: &Config,
+    name: &str,
+    mount_point: &Path,
+    log: Stdio,
+) -> Result<Option<Child>> {
+    // Unlike the program's path, this still leads here once a new package has been installed.
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0("glockworks");
+    command.args(["snapshot", "mount", "--foreground", "--config"]).arg(config.path());
+    command.arg(name).arg(std::path::absolute(mount_point)?).current_dir("/").process_group(0);
+    command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log);
+    let mut daemon = command.spawn()?;
+    if daemon.stdout.take().expect("it is piped").read(&mut [0])? > 0 {
+        return Ok(Some(daemon));
+    }
+    daemon.wait()?;
+    Ok(None)
 }
 
 /// A repair that loses something would have the mount show files that the volume never had.
@@ -87,14 +102,16 @@ async fn make_usable(scratch: &Rc<Scratch>, cluster_id: u128) -> Result<()> {
 async fn serve(config: &Config, name: &str, mount_point: &Path) -> Result<()> {
     let snapshot = super::open(config, name).await?;
     let scratch = Scratch::over(Rc::clone(&snapshot.disk));
-    let own = Config { cluster_id: rand::random(), ..config.clone() };
-    let adopted = make_usable(&scratch, own.cluster_id).await;
+    let cluster_id = rand::random();
+    let adopted = make_usable(&scratch, cluster_id).await;
     adopted.with_context(|| format!("cannot read the snapshot {name}"))?;
     let member =
         MemberSettings::new(name, LOOPBACK, read_geometry(&*scratch.open()).await?.slots());
 
+    // Its master needs a server's certificate, which a node's machine lacks.
+    let tls = Some(Tls::new(&Authority::generate()?.issue("snapshot", &[LOOPBACK])?)?);
     let environment = Environment::new(
-        Wiring::new(&own, Some(LOOPBACK))?.network(),
+        Rc::new(TcpNetwork::new(Transport { cluster_id, source: Some(LOOPBACK), tls })),
         Rc::new(MemoryStore::default()),
         Rc::new(move || Box::pin(ready(Ok(scratch.open())))),
         Rc::new(JournalRecovery),
@@ -106,7 +123,7 @@ async fn serve(config: &Config, name: &str, mount_point: &Path) -> Result<()> {
         timing: member.timing,
     };
     let node = NodeSettings {
-        cluster_id: own.cluster_id,
+        cluster_id,
         member,
         filesystem: glockworks_fs::Settings {
             memory_bytes: config.nodes.memory.0,

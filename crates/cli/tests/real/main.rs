@@ -27,6 +27,7 @@ mod rejoining;
 mod releases;
 mod revoking;
 mod scans;
+mod schedules;
 mod seeing;
 mod self_checks;
 mod sizes;

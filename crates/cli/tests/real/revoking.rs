@@ -13,12 +13,12 @@ use crate::farm::{Farm, Job, eventually, glockworks, seconds};
 use crate::publishers::Publishers;
 use crate::snapshots::mounts;
 
-fn certify(farm: &Farm, name: &str, folder: &str) -> Config {
+pub fn certify(farm: &Farm, name: &str, folder: &str) -> Config {
     farm.run(&format!("certify {name} {}", farm.path(folder).display())).succeeds();
     Config::load(&farm.path(folder)).unwrap()
 }
 
-fn run_on(machine: &Config, words: &str) -> Job {
+pub fn run_on(machine: &Config, words: &str) -> Job {
     Job::start(glockworks(words).current_dir(&machine.folder))
 }
 

@@ -3,6 +3,7 @@
 pub mod abort_switch;
 pub mod alarm;
 mod anchors;
+pub mod automount;
 pub mod background;
 pub mod bell;
 pub mod blocking;
