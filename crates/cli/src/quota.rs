@@ -1,6 +1,6 @@
 //! `quota`: limits on what a directory tree or a user may store. It works through any mount.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -98,17 +98,7 @@ pub fn run(command: &Quota) -> Result<()> {
             show(&target.ask(target.subject())?, &Format { json: false });
         }
         Quota::Get { target, format } => show(&target.ask(target.subject())?, format),
-        Quota::List { path, format } => {
-            let (volume, mut all) = (Target { path: path.clone(), user: None }, Vec::new());
-            let mut next = Some(Account(0));
-            while let Some(from) = next {
-                let more = volume.ask(Subject::All { from })?;
-                next = more.last().map(|last| Account(last.account.0 + 1));
-                all.extend(more);
-            }
-            all.sort_by_key(|it| (it.account.user(), it.path.clone()));
-            show(&all, format);
-        }
+        Quota::List { path, format } => show(&list(path)?, format),
         Quota::Remove(target) => {
             let has_one = target.ask(target.subject())?.iter().any(|it| it.is_subjects_own);
             ensure!(has_one, "there is no such quota; `glockworks quota list` shows them all");
@@ -117,6 +107,19 @@ pub fn run(command: &Quota) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// The trees first, each before those inside it, and then the users.
+pub fn list(path: &Path) -> Result<Vec<Standing>> {
+    let (volume, mut all) = (Target { path: path.to_owned(), user: None }, Vec::new());
+    let mut next = Some(Account(0));
+    while let Some(from) = next {
+        let more = volume.ask(Subject::All { from })?;
+        next = more.last().map(|last| Account(last.account.0 + 1));
+        all.extend(more);
+    }
+    all.sort_by_key(|it| (it.account.user(), it.path.clone()));
+    Ok(all)
 }
 
 impl Target {

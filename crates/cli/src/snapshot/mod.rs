@@ -2,6 +2,7 @@
 
 mod adopt;
 mod ceph;
+mod extras;
 mod folders;
 mod hold;
 mod mount;
@@ -47,6 +48,8 @@ pub enum Snapshot {
     Rotate(schedule::Arguments),
     /// Show the scheduled snapshots to this machine's users in a folder, and mount each on demand
     Serve(serve::Arguments),
+    /// Print a script that gives a restored copy the quotas and immutable flags of a mounted snapshot
+    Extras(extras::Arguments),
     /// Make this new cluster the owner of its disk, which is a restored copy of another's
     Adopt(ConfigArgument),
     /// People try this, and the nearest real word is `create`.
@@ -120,6 +123,7 @@ pub fn run(command: &Snapshot) -> Result<()> {
             block_on(schedule::rotate(&config.load()?, rules))?;
         }
         Snapshot::Serve(arguments) => serve::run(arguments)?,
+        Snapshot::Extras(arguments) => extras::run(arguments)?,
         Snapshot::Restore { .. } => anyhow::bail!(
             "no snapshot replaces the volume in place; to get files back, run `glockworks snapshot \
              mount NAME FOLDER` and copy them, and for the whole volume see docs/backup.md"

@@ -123,6 +123,7 @@ fn unmount_index(folder: &Path) -> Result<()> {
 /// Whoever is still in the mount gets errors. The bare folder would look like a snapshot of nothing.
 fn clear(path: &Path) -> Result<()> {
     mounts::force_off(&[path.to_owned()])?;
+    glockworks_mount::forget_mount_point(path);
     fs::remove_dir(path).with_context(|| format!("cannot remove {}", path.display()))
 }
 

@@ -104,6 +104,42 @@ fn backups_taken_under_load_restore_every_file() {
 }
 
 #[test]
+// needs: kind=busy cores=2 seconds=20
+fn a_backup_of_the_files_keeps_quotas_and_immutable_flags() {
+    let farm = Farm::start("--nodes 1 --size 1G");
+    configure(&farm, "hold_seconds", 10);
+    let make = r#"set -e; odd=$'it\'s\n$(exit 1) \xff'; mkdir -p -- show/v1 -dash "$odd"
+        touch show/v1/{1..250} show/draft "$odd/$odd"; head -c 99999 /dev/zero >show/plate
+        chown 77 show/plate; ln -s v1 show/latest; mkfifo show/pipe
+        $GLOCKWORKS quota set show --bytes 8K; $GLOCKWORKS quota set show/v1 --files 300
+        $GLOCKWORKS quota set ./-dash --bytes 0; $GLOCKWORKS quota set "$odd"
+        $GLOCKWORKS quota set . --user 77 --bytes 5T --files 9
+        chattr -R +i show/v1 ./-dash "$odd/$odd"; chattr +i .; sync -f ."#;
+    Job::start(shell(make).current_dir(farm.on(0, ""))).succeeds();
+    let describe = |farm: &Farm| {
+        let script = r#"set -e -o pipefail; export LC_ALL=C
+            find . -type f,d -exec lsattr -d {} + | sort
+            $GLOCKWORKS quota list . --json | sed 's/"bytes":[0-9]*,//g'"#;
+        Job::start(shell(script).current_dir(farm.on(0, ""))).succeeds()
+    };
+    let original = describe(&farm);
+    assert_eq!((original.matches("-i-").count(), original.matches("\"tree\"").count()), (254, 6));
+
+    let (backups, view) = (Mounted::new_xfs(farm.path("backups")), farm.path("view"));
+    fs::create_dir(&view).unwrap();
+    let variables = [("NAME", Path::new("monday")), ("VIEW", &view), ("BACKUPS", &backups.0)];
+    follow("Back up the files", &farm, &variables);
+    for (folder, complaint) in [(view, "not in a volume"), (farm.on(0, "show"), "not the top")] {
+        assert!(Job::start(glockworks("snapshot extras").arg(folder)).fails().contains(complaint));
+    }
+    let restored = farm.start_another("--nodes 1 --size 1G");
+    let variables = [("BACKUPS", &*backups.0), ("MOUNT", &restored.on(0, ""))];
+    follow("Restore the files", &restored, &variables);
+    assert_eq!(describe(&restored), original);
+    restored.stop_and_check();
+}
+
+#[test]
 // needs: kind=busy cores=3 seconds=80 gigabytes=4
 fn backups_of_a_ceph_image_restore_every_file() {
     let farm = Farm::start("--nodes 2 --size 2G --disk ceph");

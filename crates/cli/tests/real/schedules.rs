@@ -82,6 +82,12 @@ fn count_of_mounted(farm: &Farm) -> usize {
     fs::read_to_string("/proc/self/mounts").unwrap().matches(depot.to_str().unwrap()).count()
 }
 
+/// Each snapshot is mounted in a new place, so these would pile up.
+fn count_of_records() -> usize {
+    let files = fs::read_dir("/run/glockworks").unwrap().flatten();
+    files.filter(|file| file.path().extension().is_some_and(|it| it == "volume")).count()
+}
+
 /// The processes that serve this farm's snapshots, without their supervisors.
 fn daemons(farm: &Farm) -> Vec<Pid> {
     let is_daemon = |words: Vec<String>| {
@@ -169,8 +175,9 @@ fn an_artist_gets_a_file_back_on_the_stores_machine() {
 fn served_snapshots_outlast_killed_processes_and_go_when_idle() {
     let farm = start("--nodes 1 --size 1G");
     let (folder, machine) = (save_and_rotate(&farm, "one", ONCE), farm.config());
-    let server = serve(&farm, &machine, "");
+    let (records, server) = (count_of_records(), serve(&farm, &machine, ""));
     assert_eq!(scene_in(&farm, &folder), "one\n");
+    assert!(count_of_records() > records);
 
     kill(daemons(&farm)[0], Signal::SIGKILL).unwrap();
     eventually("its mount is cleared away", PATIENCE, || count_of_mounted(&farm) == 0);
@@ -189,6 +196,7 @@ fn served_snapshots_outlast_killed_processes_and_go_when_idle() {
     eventually("it is unmounted", PATIENCE, || daemons(&farm).is_empty());
     assert_eq!(count_of_mounted(&farm), 0);
     stop(&farm, server);
+    assert_eq!(count_of_records(), records);
     farm.stop_and_check();
 }
 

@@ -151,6 +151,16 @@ pub fn forget_losses(mount_point: &Path) {
     }
 }
 
+/// For a folder where only a snapshot was mounted, and nothing will be again.
+pub fn forget_mount_point(mount_point: &Path) {
+    let stem = path_of(mount_point, "");
+    for entry in fs::read_dir(FOLDER).into_iter().flatten().flatten() {
+        if entry.path().as_os_str().as_bytes().starts_with(stem.as_os_str().as_bytes()) {
+            let _is_absent = fs::remove_file(entry.path());
+        }
+    }
+}
+
 /// Puts another volume's files aside until that is mounted here again. Returns whether the last
 /// mount was of this one, as it is taken to be if it did not say.
 fn turn_to_volume(mount_point: &Path, volume: u64) -> io::Result<bool> {
