@@ -14,6 +14,7 @@ use crate::wiring::Wiring;
 const UNFINISHED: &str = "~unfinished";
 
 pub async fn create(config: &Config, client: &CephClient, name: &str) -> Result<Duration> {
+    Wiring::new(config, None)?;
     let is_taken = list(config, client).await?.iter().any(|snapshot| snapshot.name == name);
     ensure!(!is_taken, Refusal::Taken(name.to_owned()));
     let (draft, mut is_made) = (format!("{name}{UNFINISHED}"), false);

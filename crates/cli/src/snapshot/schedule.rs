@@ -107,7 +107,7 @@ pub async fn rotate(config: &Config, rules: &[Rule]) -> Result<()> {
     // The rest goes on, since a deletion may make the room that a snapshot lacks.
     let mut has_worked = |step: Result<()>| {
         has_failed |= step.is_err();
-        step.inspect_err(|error| crate::complain(error)).is_ok()
+        step.inspect_err(crate::complain).is_ok()
     };
     if scheduled.lack_one(rules, now) && has_worked(super::create(config, &name_of(now)).await) {
         scheduled.whole.insert(now);

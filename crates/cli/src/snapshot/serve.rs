@@ -40,11 +40,14 @@ pub struct Arguments {
     idle: Duration,
 }
 
+/// Those of the whole scheduled snapshots.
+type Times = Result<BTreeSet<u64>, Errno>;
+
 struct Server {
     config: Config,
     /// Has the mounts. It lies beside the served folder.
     depot: PathBuf,
-    latest_list: Mutex<Option<(Instant, Result<BTreeSet<u64>, Errno>)>>,
+    latest_list: Mutex<Option<(Instant, Times)>>,
     /// By the snapshot's time. Whoever mounts or unmounts it has the lock.
     places: RefCell<BTreeMap<u64, Rc<Mutex<Option<Mounted>>>>>,
 }
@@ -149,7 +152,7 @@ impl Mounted {
 }
 
 impl Server {
-    async fn times(&self) -> Result<BTreeSet<u64>, Errno> {
+    async fn times(&self) -> Times {
         let mut latest = self.latest_list.lock().await;
         if let Some((_, times)) = latest.as_ref().filter(|(read, _)| read.elapsed() < FRESHNESS) {
             return times.clone();

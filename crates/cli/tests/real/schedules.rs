@@ -155,6 +155,7 @@ fn an_artist_gets_a_file_back(farm: &Farm, machine: &Config) {
 fn an_artist_gets_a_file_back_on_any_node_of_ceph() {
     let farm = start("--nodes 2 --size 2G --disk ceph");
     let machine = certify(&farm, "render-07", "seven");
+    fs::copy(farm.path("ceph.conf"), machine.folder.join("ceph.conf")).unwrap();
     for order in ["rotate 1x1h", "delete by-hand", "create other"] {
         assert!(
             run_on(&machine, &format!("snapshot {order}")).fails().contains("certify --server")

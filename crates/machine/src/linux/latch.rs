@@ -32,20 +32,20 @@ pub(super) fn entry_for(node: u64) -> Option<EntryOut> {
     Some(EntryOut { node: NUMBER, attributes_seconds: u32::MAX.into(), stat, ..<_>::default() })
 }
 
-/// Call once for each mount. It ends with the mount.
-pub fn fit_in_background(mount: OwnMount) {
+/// Call once for each mount. It ends with the mount. The work begins at once, and needs the mount served.
+pub fn fit_in_background(mount: OwnMount) -> impl Future<Output = ()> {
     let fit = |root: &Root| {
         std::mem::forget(anchors::anchor(&root.reach(NUMBER)?)?);
         let _always_fails = root.reach(CLOSER);
         Ok(())
     };
-    drop(blocking::start(move || {
+    blocking::start(move || {
         let _diverted = alarm::divert_requests();
         // Not through the mount point, which is in use by now, and would be too busy to unmount.
         if let Err(error) = mount.mounted_again().and_then(|root| fit(&root)) {
             tracing::warn!(%error, "a remount that bypasses the helper will not be refused");
         }
-    }));
+    })
 }
 
 /// A mount that cannot be reached has lost its latch with its node.
