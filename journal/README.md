@@ -76,6 +76,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [One B+tree for each inode, for everything](one-tree-for-each-inode.md)
 - [Repairing a volume](repairing-a-volume.md)
 - [Room in the inode](room-in-the-inode.md)
+- [Snapshots that artists can reach](snapshots-for-artists.md): a schedule with no state, and mounting a snapshot when a user goes into it
 - [Snapshots](snapshots.md): who holds still for a snapshot, how one is mounted, and what a restore must forget
 - [Thirty million files](thirty-million-files.md)
 - [Upgrading an earlier release's volume](upgrading-volumes.md)
@@ -434,6 +435,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [No automounter could mount the volume](bugs/automount-waits-for-itself.md)
 - [Every second backup of the files to XFS has no access control lists](bugs/backup-drops-access-lists.md)
 - [A backup of the files misses renames among files of one size and time](bugs/backup-keeps-renamed-files-old-bytes.md)
+- [A backup of the files lacked quotas and immutable flags](bugs/backup-lacks-quotas-and-flags.md)
 - [A bad sector in a free slot kept nodes from working](bugs/bad-free-slot-blocks-mounts.md)
 - [A restart uncovered the mount point](bugs/bare-mount-point.md)
 - [Mappings and `sendfile` show old data for seconds](bugs/big-cache-stale-mapping.md)
@@ -729,6 +731,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A volume that had just been mounted was too busy to unmount](bugs/new-mount-is-busy.md)
 - [A new mount kills the holders of locks that were never lost](bugs/new-mount-kills-live-holders.md)
 - [A new mount reported the loss of a healthy node's changes](bugs/new-mount-raises-false-alarm.md)
+- [A user's first call on a new mount gave `EACCES`](bugs/new-mount-refuses-first-user.md)
 - [A new program's first call lasted 40 s, on a machine with several nodes](bugs/new-program-is-overtaken.md)
 - [A new volume reported the loss of the last one on its folder](bugs/new-volume-inherits-false-alarm.md)
 - [NFS 4.2 gives Linux 6.12 zeros for a file's bytes](bugs/nfs-4-2-reads-zeros.md)
