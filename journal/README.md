@@ -76,6 +76,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [One B+tree for each inode, for everything](one-tree-for-each-inode.md)
 - [Repairing a volume](repairing-a-volume.md)
 - [Room in the inode](room-in-the-inode.md)
+- [Snapshots that artists can reach](snapshots-for-artists.md): a schedule with no state, and mounting a snapshot when a user goes into it
 - [Snapshots](snapshots.md): who holds still for a snapshot, how one is mounted, and what a restore must forget
 - [Thirty million files](thirty-million-files.md)
 - [Upgrading an earlier release's volume](upgrading-volumes.md)
@@ -289,10 +290,8 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`getcwd` can give an old path just after another node's rename](bugs/getcwd-lags-behind-rename.md)
 - [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
-- [An append's position counts a failed append](bugs/position-counts-failed-append.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
-- [`SEEK_END` can count a failed append](bugs/seek-end-counts-failed-appends.md)
 
 **What one user can do to others**
 - [A starved program keeps real-time priority](bugs/loan-outlives-undertaker.md)
@@ -436,6 +435,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [No automounter could mount the volume](bugs/automount-waits-for-itself.md)
 - [Every second backup of the files to XFS has no access control lists](bugs/backup-drops-access-lists.md)
 - [A backup of the files misses renames among files of one size and time](bugs/backup-keeps-renamed-files-old-bytes.md)
+- [A backup of the files lacked quotas and immutable flags](bugs/backup-lacks-quotas-and-flags.md)
 - [A bad sector in a free slot kept nodes from working](bugs/bad-free-slot-blocks-mounts.md)
 - [A restart uncovered the mount point](bugs/bare-mount-point.md)
 - [Mappings and `sendfile` show old data for seconds](bugs/big-cache-stale-mapping.md)
@@ -731,6 +731,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A volume that had just been mounted was too busy to unmount](bugs/new-mount-is-busy.md)
 - [A new mount kills the holders of locks that were never lost](bugs/new-mount-kills-live-holders.md)
 - [A new mount reported the loss of a healthy node's changes](bugs/new-mount-raises-false-alarm.md)
+- [A user's first call on a new mount gave `EACCES`](bugs/new-mount-refuses-first-user.md)
 - [A new program's first call lasted 40 s, on a machine with several nodes](bugs/new-program-is-overtaken.md)
 - [A new volume reported the loss of the last one on its folder](bugs/new-volume-inherits-false-alarm.md)
 - [NFS 4.2 gives Linux 6.12 zeros for a file's bytes](bugs/nfs-4-2-reads-zeros.md)
@@ -798,6 +799,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A poll for a directory's free `flock` never succeeded](bugs/polled-directory-lock-never-comes.md)
 - [A program that polled a lock file freed a daemon that had lost the lock](bugs/polled-lock-frees-daemon.md)
 - [A ring that also polls loses a pinned store](bugs/polling-ring-loses-pinned-store.md)
+- [An append's position counted a failed append](bugs/position-counts-failed-append.md)
 - [After a power cut, machines that are still booting can be switched off](bugs/power-cut-is-forgotten.md)
 - [A ring's read into private memory is refused](bugs/private-ring-read-is-refused.md)
 - [A user could lock a folder of `/proc`, and the daemon waited for it](bugs/proc-read-stops-daemon.md)
@@ -893,6 +895,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An allocation on a full volume gave `EIO` in place of `ENOSPC`](bugs/scraps-give-eio.md)
 - [Searches of the machine's threads waited for the table of mounts](bugs/searches-wait-for-mount-table.md)
 - [A second mount spared a machine the fence agent](bugs/second-mount-spares-fence-agent.md)
+- [`SEEK_END` could count a failed append](bugs/seek-end-counts-failed-appends.md)
 - [The job of a script that locks itself goes on beside the lock's next holder](bugs/self-locking-script-outlives-lock.md)
 - [Whoever can read or flood the sentry's datagrams can hasten or delay a fencing](bugs/sentry-secret-in-clear.md)
 - [A server's key cannot be revoked without stopping the farm](bugs/server-key-cannot-be-revoked.md)

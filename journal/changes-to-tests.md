@@ -1600,3 +1600,8 @@ This is a model's reading, at 1673dd32. It had written none of these changes, an
 |---|---|
 | `quotas::a_tree_counts_towards_those_around_it_and_no_name_crosses_its_border` | A top's rename across a border must now give `NotPermitted`, in place of `CrossesTrees`, which [made `mv` copy it](bugs/mv-ends-a-quota.md). Files and links are judged as before |
 | `df_and_status_show_a_quota…` | Stricter. It also requires that `mv` of a top fails |
+## With a cut by both ends
+
+| Change | Why |
+|---|---|
+| `a_snapshot_stays_as_it_was…` names the connections that it cuts by both ends, and not by their ports | [It could cut Ceph's own](bugs/suite-fails-now-and-then.md#a-cut-by-port-alone-cuts-others-too). Its checks and limits are the same, and the deletion still succeeds only if the reader is cut off |

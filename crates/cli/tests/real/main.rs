@@ -28,6 +28,7 @@ mod releases;
 mod removals;
 mod revoking;
 mod scans;
+mod schedules;
 mod seeing;
 mod self_checks;
 mod sizes;
