@@ -35,6 +35,21 @@ Only the last of these was built.
 
 The block store's snapshots are folders on its machine, each opened by a private store, so only that machine can show them. Other nodes would need a store for each snapshot on a known port, which heeds revocations. That was not built.
 
+## What it costs
+
+On Ceph, with two nodes, a `quick` build and three cores of a crowded machine. A farm of 96 has more journals to replay in each mount, and was not tried.
+
+| | |
+|---|---|
+| Writes held, under `bench render` | 0.14, 0.20, 0.15 s |
+| `snapshot serve` with nothing mounted | 16 MB, no connection, and no tick of processor time in 10 s |
+| A user's first `cat` from a snapshot, and the second | 0.41, 0.43, 0.39 s; 0.003 s |
+| Three mounted and idle | 80 MB in all. In 10 s they used 60 ms, and the server's lists 120 ms |
+| Render tasks a second, with no snapshot | 23, 21, 19 |
+| The same just after one, and served, in turns with those | 25, 17, 27 |
+
+The last two are only noise: they could hide a cost of a quarter. Ceph copies each object at its first write after a snapshot, so there is one, and it needs a quiet machine to measure.
+
 ## Wrong guesses
 
 - I thought that `snapshot mount` would work on any machine with Ceph's key. Its private master needed a server's certificate. It now makes an authority of its own, in memory.
