@@ -155,6 +155,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Protocol levels](protocol-levels.md): how two releases share a cluster, and why an operator raises the level
 - [Quotas and restarts: two designs that are not built](quotas-and-restarts-unbuilt.md): designs for quotas and for handing a mount to a new daemon, neither of which is built
 - [Quotas](quotas.md): how quotas are counted without a lock, shared among nodes, and put on a tree that is in use
+- [Removing whole trees](removing-whole-trees.md): why a removal in the background is a rename, a record and an ordinary process
 - [Scanning the disk](scanning-the-disk.md): adding up a volume without its locks and in bounded memory, and `top` by folder
 - [What a request leaves out](what-a-request-leaves-out.md): `RWF_APPEND`, and reads into mappings
 - [What an ordinary user could do](what-an-ordinary-user-could-do.md)
@@ -724,6 +725,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node mounted another farm's disk](bugs/mount-of-other-farms-disk.md)
 - [The mount unit's `CPUWeight` did not count](bugs/mount-units-weight-does-not-count.md)
 - [A directory's file handle can give `ESTALE` while another node renames it](bugs/moving-directorys-handle-is-stale.md)
+- [`mv` of a quota's top across a border ends the quota](bugs/mv-ends-a-quota.md)
 - [After a crash a neighbour's `fsync` took the one error, and the author's gave 0](bugs/neighbour-uses-up-crash-error.md)
 - [`up` never mounts again after its container is replaced](bugs/new-container-waits-for-proof.md)
 - [Once etcd has lost its data, a frozen machine that is not listed keeps its power, and reads old data](bugs/new-era-spares-unclean-machine.md)
