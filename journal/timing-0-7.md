@@ -143,7 +143,7 @@ cdb7f129's runs had more loads after these, so their last row covers a longer ti
 
 ### Our own load
 
-`bench render` had not been timed at full size. I first took its figures for a regression, perhaps of `statx`, which only it calls. It is not one: in turn, it is better than before, and simply costs more than the outside load. **Why is not known,** and it is a load that nothing was tuned to.
+`bench render` had not been timed at full size. I first took its figures for a regression, perhaps of `statx`, which only it calls. It is not one: in turn, it is better than before, and simply costs more than the outside load. [Its neighbouring tiles are painted at the same time](a-frame-painted-at-once.md), as was found later.
 
 | The peak by `bench render` | 04b9ae2b | cdb7f129 |
 |---|---|---|

@@ -304,3 +304,55 @@ Of all busy time, the nodes' own code was 31%, their replies to the kernel 9%, s
 
 **What stands in the way.** No one part is over a few percent: see [reading](what-is-left-in-reading.md), [bytes](the-path-of-a-byte.md) and [a frame's first second](the-first-second-of-a-frame.md). The cost goes with the 84 wakes, each on cold caches.
 So the aims need fewer wakes, or cheaper ones. FUSE over `io_uring` halved the floor, but needs a setting that is off by default and state that threads share, and has not been tried.
+
+## On one machine, at 48a6c50f
+
+This is a guided build, with the committed counts. The host took 1.1 and 0.4% of the cores. Every answer was right, no task was missed, and single figures are the second run's.
+The machine's first run, of 10 s, lost 6.3% to the host, and had a median of 716 ms and a p99 of 3,331.
+
+**The processors are three quarters full, and a task spends 29% of its time queued for one. The first two seconds set the p99 of a quiet run, but the rest would miss the aim of 100 ms too.**
+
+| | Two runs | The limit |
+|---|---|---|
+| Tasks a second | 1,960, 1,988 | 2,000 |
+| A typical task, ms | 88, 52 | 6.3 |
+| p99, ms | 462, 306 | 18 |
+| The same, of those due in the first 2 s; later | 447, 447; 465, 142 | |
+| Processor, ms a task | 12.9, 12.0 | 2.7 |
+| Half, 90% and the last of the nodes had finished, s | 20.01, 20.03, 20.07 | 20, 20, 20.02 |
+
+| Phase, ms | First 2 s: typical, p99 | Later: typical, p99 | Mean | Mean in the slowest 1% |
+|---|---|---|---|---|
+| The whole task | 111, 447 | 50, 142 | 65 | 374 |
+| Behind earlier tasks | 0.4, 208 | 0.2, 37 | 2.2 | 41 |
+| Search | 3.5, 58 | 0.1, 12 | 1.8 | 16 |
+| Textures | 27, 140 | 7.4, 42 | 12 | 58 |
+| Tile | 24, 122 | 16, 58 | 20 | 64 |
+| Publish | 12, 138 | 9.4, 45 | 13 | 70 |
+| Append | 17, 206 | 8.4, 38 | 13 | 113 |
+| Review, one task in ten | 35, 138 | 22, 69 | 2.7 | 12 |
+
+By quarters of a second, the typical task took 322, 178, 149, 120, 101, 78 and 55 ms. In the first run, the second half was as slow as the start, for no cause that was traced.
+
+| In the 20 s | Shares |
+|---|---|
+| The 32 cores | Kernel 42%, user code 27%, network interrupts 6%, waiting for the disk 10%, idle 14% |
+| A task's 12.0 ms of processor | Nodes' loops 7.4, their other threads 0.3, the store 1.7, masters 0.25, the load 2.3 |
+| A node's loop | Running 15%, queued for a core 12%. The busiest ran 47%, for 4,564 calls a second |
+| Asleep, for what | The node's answer 69%, a page 24%, the kernel's locks on directories and logs 6% |
+| A task's events | 66 FUSE requests, 83 wakes, 10.8 calls to hosts, 17.8 lock requests |
+| What nodes wait for, for each task | 10.8 calls of 3.2 ms, 8.1 locks of 1.2, 6.5 reads of 0.7, 4.4 writes of 2.7 |
+| The store's disk | Busy 84%, writing 519 MB/s, which is 2.5 times the job's data |
+
+**Why the last were last.** None stands out. The tenth with the worst p99 hosted 2.6 times as many calls as the mean, and their tasks took a ninth longer.
+
+**Removing two suspects for the cold start shows no gain.** These are runs of 2 s, in the order ABCCBA, with switches that are in 4089253b. The host took 0.3 to 4%, and the figures follow that.
+
+| | As it is | No node takes the disk for far | No inode is guessed |
+|---|---|---|---|
+| Typical, ms | 78, 105 | 102, 129 | 141, 88 |
+| p99, ms | 313, 342 | 352, 408 | 488, 278 |
+| Processor, ms a task | 12.9, 13.3 | 13.1, 13.4 | 13.4, 13.2 |
+| Lock requests a task | 79, 80 | 77, 78 | 17, 17 |
+
+**This load hides a gap.** Its neighbouring tiles are seldom painted at one time. [When they are](a-frame-painted-at-once.md), the peak is not carried.
