@@ -167,6 +167,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A cheaper wake](a-cheaper-wake.md): hot code kept together saves 6% of a node's loop; a path with no future, and names cached at first sight, saved nothing clear
 - [A cold start](a-cold-start.md): the peak's first two seconds, which set its p99, and the cures that were tried and left
 - [A few warm hosts](a-few-warm-hosts.md): which node hosts a new hot inode, and the news of a tail's commit
+- [A frame that is painted all at once](a-frame-painted-at-once.md): why `bench render` costs more than the outside load, and the cures that were tried and left
 - [A guided build](a-guided-build.md): release builds are optimised for committed counts; huge pages, fixed addresses and spinning gained nothing
 - [A made-up root, and names at first sight](a-made-up-root-and-first-sights.md): built but not merged: a user who owns no folder makes 17 requests about lists in place of 57, and a cold start a quarter fewer lookups
 - [A shared cache of clean data](a-shared-cache.md): why a home takes the file's lock, and when it is asked
