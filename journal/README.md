@@ -76,6 +76,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [One B+tree for each inode, for everything](one-tree-for-each-inode.md)
 - [Repairing a volume](repairing-a-volume.md)
 - [Room in the inode](room-in-the-inode.md)
+- [Snapshots that artists can reach](snapshots-for-artists.md): a schedule with no state, and mounting a snapshot when a user goes into it
 - [Snapshots](snapshots.md): who holds still for a snapshot, how one is mounted, and what a restore must forget
 - [Thirty million files](thirty-million-files.md)
 - [Upgrading an earlier release's volume](upgrading-volumes.md)
@@ -154,6 +155,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Protocol levels](protocol-levels.md): how two releases share a cluster, and why an operator raises the level
 - [Quotas and restarts: two designs that are not built](quotas-and-restarts-unbuilt.md): designs for quotas and for handing a mount to a new daemon, neither of which is built
 - [Quotas](quotas.md): how quotas are counted without a lock, shared among nodes, and put on a tree that is in use
+- [Removing whole trees](removing-whole-trees.md): why a removal in the background is a rename, a record and an ordinary process
 - [Scanning the disk](scanning-the-disk.md): adding up a volume without its locks and in bounded memory, and `top` by folder
 - [What a request leaves out](what-a-request-leaves-out.md): `RWF_APPEND`, and reads into mappings
 - [What an ordinary user could do](what-an-ordinary-user-could-do.md)
@@ -165,6 +167,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A cheaper wake](a-cheaper-wake.md): hot code kept together saves 6% of a node's loop; a path with no future, and names cached at first sight, saved nothing clear
 - [A cold start](a-cold-start.md): the peak's first two seconds, which set its p99, and the cures that were tried and left
 - [A few warm hosts](a-few-warm-hosts.md): which node hosts a new hot inode, and the news of a tail's commit
+- [A frame that is painted all at once](a-frame-painted-at-once.md): why `bench render` costs more than the outside load, and the cures that were tried and left
 - [A guided build](a-guided-build.md): release builds are optimised for committed counts; huge pages, fixed addresses and spinning gained nothing
 - [A made-up root, and names at first sight](a-made-up-root-and-first-sights.md): built but not merged: a user who owns no folder makes 17 requests about lists in place of 57, and a cold start a quarter fewer lookups
 - [A shared cache of clean data](a-shared-cache.md): why a home takes the file's lock, and when it is asked
@@ -365,7 +368,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A healthy node's move once gave `EIO` after 2.7 s, beside a cut link](bugs/early-eio-beside-cut.md)
 - [A call gives `EIO` before its 25 s](bugs/early-eio-in-outage.md)
 - [A damaged group map, or an outage of reads, can give a false `ENOSPC`](bugs/false-enospc-beside-damage.md)
-- [A write through an `io_uring` at 2^62 gives `EFBIG`](bugs/far-ring-write-gives-efbig.md)
 - [With no fence agent, an append fails on a fenced node](bugs/fenced-node-fails-appends.md)
 - [A lone mapper's first fault waits for the disk](bugs/first-fault-waits-for-disk.md)
 - [A full `/run` fails changes and locks](bugs/full-run-refuses-changes.md)
@@ -434,6 +436,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [No automounter could mount the volume](bugs/automount-waits-for-itself.md)
 - [Every second backup of the files to XFS has no access control lists](bugs/backup-drops-access-lists.md)
 - [A backup of the files misses renames among files of one size and time](bugs/backup-keeps-renamed-files-old-bytes.md)
+- [A backup of the files lacked quotas and immutable flags](bugs/backup-lacks-quotas-and-flags.md)
 - [A bad sector in a free slot kept nodes from working](bugs/bad-free-slot-blocks-mounts.md)
 - [A restart uncovered the mount point](bugs/bare-mount-point.md)
 - [Mappings and `sendfile` show old data for seconds](bugs/big-cache-stale-mapping.md)
@@ -540,6 +543,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A write to a hot file took effect after it had given `EIO`](bugs/failed-write-lands-later.md): a write to a hot file reached its host, and took effect, after it had given `EIO`
 - [A holder that ended on the fault's own error left its child running](bugs/failing-holder-leaves-child.md)
 - [One node's failover gets a healthy node fenced](bugs/failover-fences-bystander.md)
+- [A write through an `io_uring` at 2^62 gives `EFBIG`](bugs/far-ring-write-gives-efbig.md)
 - [A write through an `io_uring` at an offset of 2^62 is appended](bugs/far-ring-write-is-appended.md)
 - [An `fcntl` deadlock over two files was never found](bugs/fcntl-deadlock-of-two-files.md)
 - [`fdatasync` after a prefetch left out other nodes' stores to a mapping](bugs/fdatasync-after-prefetch-misses-store.md)
@@ -722,6 +726,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node mounted another farm's disk](bugs/mount-of-other-farms-disk.md)
 - [The mount unit's `CPUWeight` did not count](bugs/mount-units-weight-does-not-count.md)
 - [A directory's file handle can give `ESTALE` while another node renames it](bugs/moving-directorys-handle-is-stale.md)
+- [`mv` of a quota's top across a border ends the quota](bugs/mv-ends-a-quota.md)
 - [After a crash a neighbour's `fsync` took the one error, and the author's gave 0](bugs/neighbour-uses-up-crash-error.md)
 - [`up` never mounts again after its container is replaced](bugs/new-container-waits-for-proof.md)
 - [Once etcd has lost its data, a frozen machine that is not listed keeps its power, and reads old data](bugs/new-era-spares-unclean-machine.md)
@@ -729,6 +734,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A volume that had just been mounted was too busy to unmount](bugs/new-mount-is-busy.md)
 - [A new mount kills the holders of locks that were never lost](bugs/new-mount-kills-live-holders.md)
 - [A new mount reported the loss of a healthy node's changes](bugs/new-mount-raises-false-alarm.md)
+- [A user's first call on a new mount gave `EACCES`](bugs/new-mount-refuses-first-user.md)
 - [A new program's first call lasted 40 s, on a machine with several nodes](bugs/new-program-is-overtaken.md)
 - [A new volume reported the loss of the last one on its folder](bugs/new-volume-inherits-false-alarm.md)
 - [NFS 4.2 gives Linux 6.12 zeros for a file's bytes](bugs/nfs-4-2-reads-zeros.md)
