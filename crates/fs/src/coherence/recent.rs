@@ -14,6 +14,8 @@ use crate::interface::{InodeId, PAGE_BYTES};
 const PAGE: usize = PAGE_BYTES as usize;
 /// Fetching this many costs little more than fetching one.
 const AROUND_PAGES: u64 = 16;
+/// Longer transfers are no cheaper for the disk.
+const LONGEST_FETCH_PAGES: usize = 256;
 
 pub(crate) struct RecentPages {
     pages: RefCell<BTreeMap<(InodeId, u64), Bytes>>,
@@ -41,12 +43,17 @@ impl RecentPages {
     }
 
     /// The pages that are worth fetching with `wanted`. Those near a random read of a large file
-    /// would be gone before they were used.
+    /// would be gone before they were used. A reader that goes in order gets as many again as it has had.
     pub(crate) fn around(&self, inode: InodeId, wanted: Range<u64>, size: u64) -> Range<u64> {
-        let end = wanted.end.next_multiple_of(AROUND_PAGES);
+        let pages = self.pages.borrow();
+        let is_kept = |page: &u64| pages.contains_key(&(inode, *page));
+        let longest = LONGEST_FETCH_PAGES.min(self.most_pages / 16).max(1);
+        let run = (0..wanted.start).rev().take(longest).take_while(is_kept).count() as u64;
+        let missing = (wanted.end..wanted.start + run).take_while(|page| !is_kept(page)).count();
+        let end = (wanted.end + missing as u64).next_multiple_of(AROUND_PAGES);
         if size / PAGE_BYTES <= self.most_pages as u64 {
             wanted.start - wanted.start % AROUND_PAGES..end
-        } else if self.pages.borrow().contains_key(&(inode, wanted.start.wrapping_sub(1))) {
+        } else if run > 0 {
             wanted.start..end
         } else {
             wanted
