@@ -1,7 +1,7 @@
 //! Taking exclusive locks ahead of a program that changes everything which it has listed.
 //!
-//! `rm -r` and `chmod -R` would otherwise take each lock from its last user in turn, and wait for
-//! that node's commit each time. A wrong guess empties other nodes' caches of a file, so this trusts
+//! `rm -r`, `chmod -R` and `cp -al` would otherwise take each lock from its last user in turn, and wait
+//! for that node's commit each time. A wrong guess empties other nodes' caches of a file, so this trusts
 //! only changes that keep to the listing's order, and goes no further ahead than they have come.
 
 use std::cell::{Cell, RefCell};
@@ -119,7 +119,7 @@ impl Calls {
         ));
     }
 
-    /// Call when an inode has lost a name, or has had its attributes set.
+    /// Call when an inode has gained or lost a name, or has had its attributes set.
     pub(super) fn note_swept(self: &Rc<Self>, inode: InodeId) {
         self.lock_ahead(self.sweeps.note_change(inode, self.furthest_ahead()));
     }

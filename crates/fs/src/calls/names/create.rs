@@ -311,6 +311,7 @@ impl Names {
             }
             Some(linked) => linked?,
         };
+        self.calls.note_swept(inode);
         self.calls.commit_for(caller).await?;
         Ok(self
             .locks
