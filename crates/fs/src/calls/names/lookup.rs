@@ -228,6 +228,7 @@ impl Names {
         let work = Work::List { position, limit: limit.min(4096) };
         let listed = answer!(Listed, self.hosts.perform(&held, work).await?);
         self.calls.note_listing(directory, position, &listed);
+        self.scout_ahead(directory, &listed);
         Ok(listed)
     }
 }

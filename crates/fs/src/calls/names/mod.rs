@@ -13,11 +13,14 @@ mod links;
 mod lookup;
 mod remove;
 mod rename;
+mod route;
 mod scout;
 
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use self::keeping::LatestTurn;
+use self::route::Route;
 use self::scout::LatestWalk;
 use super::Calls;
 use crate::coherence::LockSet;
@@ -42,6 +45,7 @@ pub(crate) struct Names {
     pub(crate) calls: Rc<Calls>,
     latest_turn: LatestTurn,
     latest_walk: LatestWalk,
+    route: RefCell<Route>,
 }
 
 impl Names {
@@ -54,6 +58,7 @@ impl Names {
             calls,
             latest_turn: Default::default(),
             latest_walk: Default::default(),
+            route: Default::default(),
         }
     }
 

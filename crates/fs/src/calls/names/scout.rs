@@ -7,6 +7,7 @@
 //! has long finished many is asked to share, since each file's first reader would otherwise wait for it.
 //!
 //! A program that has just followed one listing will follow the next, so that batch waits for no miss.
+//! Nor do those of the directories that lie on its [route](super::route).
 //!
 //! `find` and `du` go through a large directory in another order than its listing. There a batch
 //! would leave the cache before it was wanted, so the first that goes unused is the last.
@@ -22,7 +23,7 @@ use glockworks_runtime::{Instant, now, sleep};
 
 use super::Names;
 use crate::coherence::{Held, InodeState};
-use crate::interface::InodeId;
+use crate::interface::{InodeId, Listed};
 use crate::node::lock_of;
 use crate::setback::Attempt;
 use crate::volume::attributes::is_directory;
@@ -44,10 +45,18 @@ const ROUND_TRIPS_TO_SHARE: u32 = 8;
 
 /// Between one directory and the next, for a program that walks a tree.
 const LONGEST_STEP: Duration = Duration::from_millis(100);
+const MOST_DIRECTORIES_AHEAD: usize = 8;
 
 /// The scout that last fetched a listing, and when it had.
 #[derive(Default)]
 pub(super) struct LatestWalk(RefCell<Option<(Rc<Scout>, Instant)>>);
+
+/// Whether the program that a batch is for has reached its directory.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Occasion {
+    Arrival,
+    Foresight,
+}
 
 #[derive(Default)]
 pub(super) struct Scout {
@@ -78,6 +87,12 @@ impl Scout {
         self.lookups_owed.update(|owed| owed.saturating_sub(1));
     }
 
+    fn begin_listing(&self) {
+        self.position.set(0);
+        self.is_listed.set(true);
+        self.lookups_owed.set(0);
+    }
+
     /// Whether a lookup missed so soon after a batch that its caller cannot be following the listing.
     fn has_lost_the_trail(&self) -> bool {
         self.lookups_owed.get() > 0
@@ -87,19 +102,36 @@ impl Scout {
 impl Names {
     pub(super) fn note_new_listing(self: &Rc<Self>, directory: &Rc<InodeState>) {
         let scout = directory.notes.get::<Scout>();
-        scout.position.set(0);
-        scout.is_listed.set(true);
-        scout.lookups_owed.set(0);
         let is_followed = self.latest_walk.0.take().is_some_and(|(last, fetched_at)| {
             !last.has_lost_the_trail() && fetched_at.elapsed() < LONGEST_STEP
         });
         // A sweep takes the same locks exclusively.
-        if is_followed
-            && !self.calls.is_sweeping()
-            && !directory.is_deferred()
-            && !scout.is_out.get()
-        {
-            self.send_out(scout, directory);
+        let is_followed = is_followed && !self.calls.is_sweeping();
+        let was_foreseen = self.route.borrow_mut().arrive(directory.id, is_followed);
+        if is_followed && was_foreseen && (scout.is_out.get() || scout.lookups_owed.get() > 0) {
+            self.latest_walk.0.replace(Some((scout, now())));
+            return;
+        }
+        scout.begin_listing();
+        if is_followed && !directory.is_deferred() && !scout.is_out.get() {
+            self.send_out(scout, directory, Occasion::Arrival);
+        }
+    }
+
+    /// Call with each part of a listing.
+    pub(super) fn scout_ahead(self: &Rc<Self>, directory: InodeId, listed: &[Listed]) {
+        let most = MOST_DIRECTORIES_AHEAD.min(self.lasting_guesses() as usize / self.batch_size());
+        let ahead = self.route.borrow_mut().go_on(directory, listed, most);
+        for directory in ahead {
+            let this = Rc::clone(self);
+            self.node.tasks.spawn(async move {
+                let Ok(held) = this.locks.lock(directory, Mode::Shared).await else { return };
+                let scout = held.notes.get::<Scout>();
+                if !held.is_deferred() && !scout.is_out.get() {
+                    scout.begin_listing();
+                    this.send_out(scout, &held.state, Occasion::Foresight);
+                }
+            });
         }
     }
 
@@ -118,19 +150,19 @@ impl Names {
         if scout.has_lost_the_trail() && directory.entries.get() > self.lasting_guesses() {
             return scout.is_listed.set(false);
         }
-        self.send_out(scout, directory);
+        self.send_out(scout, directory, Occasion::Arrival);
     }
 
-    fn send_out(self: &Rc<Self>, scout: Rc<Scout>, directory: &Rc<InodeState>) {
+    fn send_out(self: &Rc<Self>, scout: Rc<Scout>, directory: &Rc<InodeState>, occasion: Occasion) {
         scout.is_out.set(true);
         let (node, directory) = (Rc::clone(self), Rc::clone(directory));
         self.node.tasks.spawn(async move {
-            let _only_a_guess = node.scout(&directory).await;
+            let _only_a_guess = node.scout(&directory, occasion).await;
             scout.is_out.set(false);
         });
     }
 
-    async fn scout(self: &Rc<Self>, directory: &InodeState) -> Attempt<()> {
+    async fn scout(self: &Rc<Self>, directory: &InodeState, occasion: Occasion) -> Attempt<()> {
         let (scout, attempt) =
             (directory.notes.get::<Scout>(), Request::new(Mode::Shared, Wait::Try));
         let batch = self.batch_size();
@@ -157,7 +189,7 @@ impl Names {
         unknown.retain(|&inode| self.locks.inodes.get(inode).is_none());
         scout.lookups_owed.set((unknown.len() as u32).div_ceil(BATCHED_PER_MISS));
         if is_a_walk {
-            if !unknown.is_empty() {
+            if !unknown.is_empty() && occasion == Occasion::Arrival {
                 self.latest_walk.0.replace(Some((scout, now())));
             }
             let take = |&inode| self.locks.lock(inode, Mode::Shared).map(drop);
