@@ -162,7 +162,7 @@ impl UpperCache for KernelCache {
     }
 
     fn renew_protection(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
-        self.metadata.protections.borrow_mut().doubt(inode);
+        self.metadata.protections.borrow_mut().require_install(inode);
         let cache = Rc::clone(&self.sizes);
         async move { cache.metadata.install_announced(inode).await }.boxed_local()
     }

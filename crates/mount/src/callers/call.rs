@@ -35,6 +35,8 @@ pub struct Call {
     /// It came as a `STATX`. The kernel treats that as it does a `GETATTR`, so all but its reply is one here.
     asks_for_birth: bool,
     is_owed: bool,
+    /// The kernel has accepted a reply that is no error.
+    pub is_delivered: bool,
 }
 
 pub enum Failure {
@@ -75,6 +77,7 @@ impl Call {
             listing: None,
             never_syncs: false,
             is_owed: true,
+            is_delivered: false,
         }
     }
 
@@ -141,7 +144,9 @@ impl Call {
         let longer = plain
             .map(|it| Box::new(with_birth(it.expect("a `GETATTR` gets attributes"), self.born)));
         let first = longer.as_deref().map_or(first, IntoBytes::as_bytes);
-        std::mem::take(&mut self.is_owed) && self.machine.reply(unique, first, second).is_ok()
+        self.is_delivered =
+            std::mem::take(&mut self.is_owed) && self.machine.reply(unique, first, second).is_ok();
+        self.is_delivered
     }
 
     pub fn fail(&mut self, error: Errno) {

@@ -9,6 +9,9 @@
 //!
 //! An older reply could undo that, since the kernel takes in the reply to a change of attributes, a
 //! link or a create however late its thread runs. So all such replies are waited for first.
+//!
+//! For the same reason the reply to a `chmod` or a `chown` on this node is an install by itself, if no
+//! other such reply is on its way, and nothing else raises a doubt before it has been taken in.
 
 use std::io;
 use std::rc::Rc;

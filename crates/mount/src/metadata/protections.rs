@@ -42,6 +42,10 @@ enum Certainty {
     Doubtful,
     /// An install has asked afresh, and no new doubt has come since.
     Installing,
+    /// It was certain until a change that was made here, whose reply has not been sent.
+    Changing,
+    /// That reply has been sent, and no older one can follow it into the kernel.
+    Arriving,
 }
 
 /// How many different protections the kernel may have judged by.
@@ -78,13 +82,18 @@ impl Protections {
         };
         let record = self.records.entry(inode).or_insert(first);
         if record.protection(inode) != shown {
+            // No reply carries a list.
+            let has_lists = [record.lists, lists] != [Lists::default(); 2];
             (record.user, record.group, record.mode) = (user, group, first.mode);
             if record.lists.has(ListKind::Access) && !lists.has(ListKind::Access) {
                 self.lost_lists.insert(inode, now());
             }
             record.lists = lists;
             record.history = record.history.max(if_different);
-            if if_different == History::ChangedElsewhere || record.certainty != Certainty::Certain {
+            if if_different == History::ChangedElsewhere
+                || record.certainty != Certainty::Certain
+                || has_lists
+            {
                 record.certainty = Certainty::Doubtful;
             }
         }
@@ -206,8 +215,31 @@ impl Protections {
         self.records.iter().filter(move |(_, it)| may_be_open(it)).map(|(&inode, _)| inode)
     }
 
+    /// For a change that was made here. If nothing else is in doubt, its own reply can end this.
     pub fn doubt(&mut self, inode: InodeId) {
+        if !self.advance(inode, Certainty::Certain, Certainty::Changing) {
+            self.require_install(inode);
+        }
+    }
+
+    /// For a change that no reply carries.
+    pub fn require_install(&mut self, inode: InodeId) {
         self.records.entry(inode).and_modify(|record| record.certainty = Certainty::Doubtful);
+    }
+
+    /// Call when a change's reply has been sent, if no other that describes the inode is on its way.
+    /// Returns whether [`Self::note_change_taken_in`] should follow.
+    pub(super) fn note_change_sent(&mut self, inode: InodeId) -> bool {
+        self.advance(inode, Certainty::Changing, Certainty::Arriving)
+    }
+
+    pub(super) fn note_change_taken_in(&mut self, inode: InodeId) {
+        self.advance(inode, Certainty::Arriving, Certainty::Certain);
+    }
+
+    fn advance(&mut self, inode: InodeId, from: Certainty, to: Certainty) -> bool {
+        let record = self.records.get_mut(&inode).filter(|it| it.certainty == from);
+        record.map(|it| it.certainty = to).is_some()
     }
 
     /// Whether the kernel may have another protection than the last that was shown.
@@ -261,6 +293,31 @@ mod tests {
         assert!(protections.is_in_doubt(INODE));
         protections.forget(INODE, 1);
         assert!(protections.records.is_empty());
+    }
+
+    #[test]
+    fn a_change_made_here_is_certain_once_taken_in_unless_anything_else_has_come_between() {
+        let is_certain_after = |step: usize, meanwhile: fn(&mut Protections)| {
+            let mut protections = Protections::default();
+            (0..2).for_each(|_| look_up(&mut protections, 0o644));
+            let steps: [fn(&mut Protections); 3] = [
+                |it| (it.show(with_mode(0o600), History::ChangedHere), it.doubt(INODE)).1,
+                |it| _ = it.note_change_sent(INODE),
+                |it| it.note_change_taken_in(INODE),
+            ];
+            for (number, take) in steps.into_iter().enumerate() {
+                assert!(number == 0 || protections.is_in_doubt(INODE));
+                (number == step).then(|| meanwhile(&mut protections));
+                take(&mut protections);
+            }
+            !protections.is_in_doubt(INODE)
+        };
+        for step in 0..3 {
+            assert!(is_certain_after(step, |_| {}));
+            assert!(!is_certain_after(step, |it| it.require_install(INODE)));
+            assert!(!is_certain_after(step, |it| look_up(it, 0o400)));
+            assert!(step == 0 || !is_certain_after(step, |it| it.forget(INODE, 1)));
+        }
     }
 
     #[test]

@@ -54,6 +54,8 @@ pub(crate) struct Answer {
     pub attributes: Option<(InodeId, Given)>,
     /// The inode whose mode and owners it carries, with or without a timeout.
     describes: Option<InodeId>,
+    /// That is a new protection, which the kernel will have for good once it has taken this in.
+    installs: bool,
 }
 
 impl Answer {
@@ -85,6 +87,9 @@ impl NameCache {
     pub fn heard_from(&self, thread: u32) {
         // It has no guard or listing either, then.
         let Some(answer) = self.receipts.awaited.borrow_mut().remove(&thread) else { return };
+        if let Some(inode) = answer.describes.filter(|_| answer.installs) {
+            self.protections.borrow_mut().note_change_taken_in(inode);
+        }
         let is_guarded = self.receipts.guarded.borrow_mut().remove(&thread).is_some();
         if is_guarded || answer.reply.is_straggler() {
             if let Some((inode, _)) = answer.attributes {
@@ -124,7 +129,13 @@ impl NameCache {
 
     pub(crate) fn await_receipt_of(&self, caller: Caller, fill: impl FnOnce(&mut Answer)) {
         let track = || self.gateway.callers.replies.track(caller);
-        let blank = || Answer { reply: track(), name: None, attributes: None, describes: None };
+        let blank = || Answer {
+            reply: track(),
+            name: None,
+            attributes: None,
+            describes: None,
+            installs: false,
+        };
         fill(self.receipts.awaited.borrow_mut().entry(caller.thread).or_insert_with(blank));
         if !self.receipts.is_reviewing.replace(true) {
             let cache = self.shared();
@@ -135,6 +146,17 @@ impl NameCache {
     /// Call for a reply that may put the inode into the kernel, or that the kernel cannot drop.
     pub fn await_description(&self, inode: InodeId, caller: Caller) {
         self.await_receipt_of(caller, |answer| answer.describes = Some(inode));
+    }
+
+    /// Call in the same poll as the reply to a change of attributes, if the kernel has accepted that.
+    pub fn await_change(&self, inode: InodeId, thread: u32) {
+        let mut awaited = self.receipts.awaited.borrow_mut();
+        let mut descriptions = awaited.iter_mut().filter(|(_, it)| it.describes == Some(inode));
+        if let (Some((&only, answer)), None) = (descriptions.next(), descriptions.next())
+            && only == thread
+        {
+            answer.installs = self.protections.borrow_mut().note_change_sent(inode);
+        }
     }
 
     pub(super) fn may_yet_be_described(&self, inode: InodeId) -> bool {

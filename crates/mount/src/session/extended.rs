@@ -167,7 +167,7 @@ impl<F: Operations> Session<F> {
         if ListKind::named(name).is_some() {
             let now = Box::pin(self.cx.filesystem.protection(call.inode)).await;
             if !now.is_ok_and(|now| self.metadata.protections.borrow().is_in_place(now)) {
-                self.metadata.protections.borrow_mut().doubt(call.inode);
+                self.metadata.protections.borrow_mut().require_install(call.inode);
             }
             self.metadata.names.attributes_changed(call.inode);
         }
