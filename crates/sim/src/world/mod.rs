@@ -210,6 +210,10 @@ impl World {
         self.tally.borrow_mut().add(what, amount);
     }
 
+    pub fn counted(&self, what: &str) -> u64 {
+        self.tally.borrow().get(what)
+    }
+
     /// Starts a process with no tasks yet.
     pub fn start_process(&self, name: impl Into<String>) -> ProcessId {
         let mut processes = self.processes.borrow_mut();

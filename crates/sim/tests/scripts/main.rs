@@ -14,6 +14,7 @@ mod dead_controllers;
 mod deputies;
 mod directory_locks;
 mod economy;
+mod everyday;
 mod followed_logs;
 mod followers;
 mod full;
