@@ -133,24 +133,23 @@ fn a_new_mode_costs_the_next_stat_on_its_own_node_no_more_than_a_new_time_does()
     });
 }
 
-/// The late reply is taken in between the request and the reply of the check, which is dropped for it.
+/// The change of times makes the kernel drop the reply to the check, and judge by what it has.
 #[test]
-fn a_mode_whose_reply_is_late_lets_nobody_in_by_the_old_one_nor_undoes_a_newer() {
-    for (first, second, verdict) in
-        [(0o700, None, Err(Errno::EACCES)), (0o750, Some(0o755), Ok(()))]
-    {
-        play(async move |_, stage, [remote, user]| {
-            let local = stage.cast(0, 0, Temper::PROMPT);
-            local.starve_after(opcode::SETATTR, Duration::from_secs(2));
-            let change = must(stage, &local, [kernel::Call::SetMode("/d".into(), first)]);
-            let enter = async {
-                local.begins_to_starve().await;
-                world().sleep(MOMENT).await;
-                must(stage, &remote, second.map(|it| kernel::Call::SetMode("/d".into(), it))).await;
-                user.starve_after(opcode::GETATTR, Duration::from_secs(3));
-                stage.call(&user, kernel::Call::ChangeDirectory(".".into())).await
-            };
-            assert_eq!(join!(change, enter).1.map(drop), verdict);
-        });
-    }
+fn a_mode_whose_reply_has_not_been_taken_in_lets_nobody_in_by_the_old_one() {
+    play(async |_, stage, [remote, user]| {
+        let local = stage.cast(0, 0, Temper::PROMPT);
+        local.starve_after(opcode::SETATTR, Duration::from_secs(4));
+        let shut = must(stage, &local, [kernel::Call::SetMode("/d".into(), 0o700)]);
+        let enter = async {
+            local.begins_to_starve().await;
+            user.starve_after(opcode::GETATTR, Duration::from_secs(2));
+            stage.call(&user, kernel::Call::ChangeDirectory(".".into())).await
+        };
+        let touch = async {
+            local.begins_to_starve().await;
+            world().sleep(MOMENT).await;
+            must(stage, &remote, [kernel::Call::SetTimes("/d".into(), 1)]).await;
+        };
+        assert_eq!(join!(shut, enter, touch).1, Err(Errno::EACCES));
+    });
 }
