@@ -143,7 +143,7 @@ fn a_mode_whose_reply_has_not_been_taken_in_lets_nobody_in_by_the_old_one() {
         let enter = async {
             local.begins_to_starve().await;
             user.starve_after(opcode::GETATTR, Duration::from_secs(2));
-            stage.call(&user, kernel::Call::ChangeDirectory(".".into())).await
+            stage.call(&user, kernel::Call::Stat(".".into())).await
         };
         let touch = async {
             local.begins_to_starve().await;
