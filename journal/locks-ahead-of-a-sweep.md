@@ -44,7 +44,7 @@ The aim was 1.5 times bindfs. **Only a lone writer, and deleting beside listers,
 ## What is left
 
 - **A second `chmod -R` makes twice the requests of the first.** The first look at a file after its `chmod` [installs the mode](late-replies-and-old-modes.md) through our own mount.
-  That is probably also why the `rm -rf` after a `chmod -R` gained nothing.
+  That is probably also why the `rm -rf` after a `chmod -R` gained nothing. [That install has since gone](everyday-jobs.md).
 - Each `rmdir` of a directory that others know is a commit and two calls to every node.
 - `rm *` goes in the order of the names, and gets no help.
 - **A writer that `tail -f` watches** still makes a call for each write. Only [hiding the end](bugs/fionread-of-idle-reader.md) would spare it, and that gave wrong answers.
