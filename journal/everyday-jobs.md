@@ -71,7 +71,7 @@ The first four rows include starting Python, about 50 ms. ext4 and bindfs have o
 | read through `O_RDWR` | 284 | 1,363 | 5,695 | 4,713 | 66, 0, 16.8 | 66, 0, 1.4 |
 | read, other node | 183 | 988 | 1,627 | 1,422 | 1, 0, 1.7 | 1, 0, 1.7 |
 
-"Before" and "After" of the large input ran 40 minutes apart, and the machine was slower for the second, as `tar x` shows. Its first `create` made executable files, which cost four packets more each.
+"Before" and "After" of the large input ran 40 minutes apart, and the machine was slower for the second, as `tar x` shows. In the first, `create` made executable files, which cost four packets more each.
 
 An outside script has three more kinds of job. With the changes, in ms, beside bindfs: an SQLite query through `O_RDWR` 536 and 185, commits in WAL mode from two nodes 2,652 and 310, and 32 MiB in writes of 8 KiB 226 and 171.
 
