@@ -76,6 +76,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [One B+tree for each inode, for everything](one-tree-for-each-inode.md)
 - [Repairing a volume](repairing-a-volume.md)
 - [Room in the inode](room-in-the-inode.md)
+- [Snapshots that artists can reach](snapshots-for-artists.md): a schedule with no state, and mounting a snapshot when a user goes into it
 - [Snapshots](snapshots.md): who holds still for a snapshot, how one is mounted, and what a restore must forget
 - [Thirty million files](thirty-million-files.md)
 - [Upgrading an earlier release's volume](upgrading-volumes.md)
@@ -154,6 +155,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Protocol levels](protocol-levels.md): how two releases share a cluster, and why an operator raises the level
 - [Quotas and restarts: two designs that are not built](quotas-and-restarts-unbuilt.md): designs for quotas and for handing a mount to a new daemon, neither of which is built
 - [Quotas](quotas.md): how quotas are counted without a lock, shared among nodes, and put on a tree that is in use
+- [Removing whole trees](removing-whole-trees.md): why a removal in the background is a rename, a record and an ordinary process
 - [Scanning the disk](scanning-the-disk.md): adding up a volume without its locks and in bounded memory, and `top` by folder
 - [What a request leaves out](what-a-request-leaves-out.md): `RWF_APPEND`, and reads into mappings
 - [What an ordinary user could do](what-an-ordinary-user-could-do.md)
@@ -434,6 +436,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [No automounter could mount the volume](bugs/automount-waits-for-itself.md)
 - [Every second backup of the files to XFS has no access control lists](bugs/backup-drops-access-lists.md)
 - [A backup of the files misses renames among files of one size and time](bugs/backup-keeps-renamed-files-old-bytes.md)
+- [A backup of the files lacked quotas and immutable flags](bugs/backup-lacks-quotas-and-flags.md)
 - [A bad sector in a free slot kept nodes from working](bugs/bad-free-slot-blocks-mounts.md)
 - [A restart uncovered the mount point](bugs/bare-mount-point.md)
 - [Mappings and `sendfile` show old data for seconds](bugs/big-cache-stale-mapping.md)
@@ -722,6 +725,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node mounted another farm's disk](bugs/mount-of-other-farms-disk.md)
 - [The mount unit's `CPUWeight` did not count](bugs/mount-units-weight-does-not-count.md)
 - [A directory's file handle can give `ESTALE` while another node renames it](bugs/moving-directorys-handle-is-stale.md)
+- [`mv` of a quota's top across a border ends the quota](bugs/mv-ends-a-quota.md)
 - [After a crash a neighbour's `fsync` took the one error, and the author's gave 0](bugs/neighbour-uses-up-crash-error.md)
 - [`up` never mounts again after its container is replaced](bugs/new-container-waits-for-proof.md)
 - [Once etcd has lost its data, a frozen machine that is not listed keeps its power, and reads old data](bugs/new-era-spares-unclean-machine.md)
@@ -729,6 +733,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A volume that had just been mounted was too busy to unmount](bugs/new-mount-is-busy.md)
 - [A new mount kills the holders of locks that were never lost](bugs/new-mount-kills-live-holders.md)
 - [A new mount reported the loss of a healthy node's changes](bugs/new-mount-raises-false-alarm.md)
+- [A user's first call on a new mount gave `EACCES`](bugs/new-mount-refuses-first-user.md)
 - [A new program's first call lasted 40 s, on a machine with several nodes](bugs/new-program-is-overtaken.md)
 - [A new volume reported the loss of the last one on its folder](bugs/new-volume-inherits-false-alarm.md)
 - [NFS 4.2 gives Linux 6.12 zeros for a file's bytes](bugs/nfs-4-2-reads-zeros.md)
