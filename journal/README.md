@@ -182,6 +182,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Claims on names: a publish is one commit](claims-on-names.md)
 - [Connections in a large farm](connections-in-a-large-farm.md): why nodes of a large farm call through a master until they call often
 - [Earlier measurements](earlier-measurements.md)
+- [Everyday jobs](everyday-jobs.md): `du`, `cp -al`, `git` and streams on one or two nodes, beside bindfs and ext4; four changes, and what is left
 - [Fewer calls for a name in a hot directory](fewer-calls-for-a-name.md)
 - [Fewer requests for each task](fewer-requests-for-each-task.md)
 - [Guessing without waiters](guessing-without-waiters.md): why a directory's locks are guessed in cheap batches, and there is no lock for a run of inodes
