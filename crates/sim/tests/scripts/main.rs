@@ -15,6 +15,7 @@ mod deputies;
 mod directory_locks;
 mod earlier_hosts;
 mod economy;
+mod everyday;
 mod followed_logs;
 mod followers;
 mod full;
