@@ -157,6 +157,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Quotas](quotas.md): how quotas are counted without a lock, shared among nodes, and put on a tree that is in use
 - [Removing whole trees](removing-whole-trees.md): why a removal in the background is a rename, a record and an ordinary process
 - [Scanning the disk](scanning-the-disk.md): adding up a volume without its locks and in bounded memory, and `top` by folder
+- [Upgrading a real farm](upgrading-a-real-farm.md): 0.6.0's own daemons beside new ones, under load
 - [What a request leaves out](what-a-request-leaves-out.md): `RWF_APPEND`, and reads into mappings
 - [What an ordinary user could do](what-an-ordinary-user-could-do.md)
 - [Who is hammering the storage](who-is-hammering.md): calls and bytes for each user and program
@@ -546,6 +547,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One node's failover gets a healthy node fenced](bugs/failover-fences-bystander.md)
 - [A write through an `io_uring` at 2^62 gives `EFBIG`](bugs/far-ring-write-gives-efbig.md)
 - [A write through an `io_uring` at an offset of 2^62 is appended](bugs/far-ring-write-is-appended.md)
+- [A fault on a locked file spun while its host was of release 0.6.0](bugs/fault-spins-beside-earlier-host.md)
 - [An `fcntl` deadlock over two files was never found](bugs/fcntl-deadlock-of-two-files.md)
 - [`fdatasync` after a prefetch left out other nodes' stores to a mapping](bugs/fdatasync-after-prefetch-misses-store.md)
 - [`msync` and `fdatasync` left out other nodes' stores to a mapping](bugs/fdatasync-skips-other-nodes-stores.md)
