@@ -1605,3 +1605,10 @@ This is a model's reading, at 1673dd32. It had written none of these changes, an
 | Change | Why |
 |---|---|
 | `a_snapshot_stays_as_it_was…` names the connections that it cuts by both ends, and not by their ports | [It could cut Ceph's own](bugs/suite-fails-now-and-then.md#a-cut-by-port-alone-cuts-others-too). Its checks and limits are the same, and the deletion still succeeds only if the reader is cut off |
+
+## With the check of scheduled snapshots
+
+| Test | Change |
+|---|---|
+| `an_artist_gets_a_file_back…` | Stricter. The forgotten reader has a lock, which must keep out another, and must not get it killed |
+| `new-mount-refuses-first-user` | Its one snapshot gets a hold of 10 s, as in other scripts, since a busy machine's copy can outlast 2 s. That is only its setting up. The 20 races are the same |

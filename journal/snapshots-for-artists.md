@@ -55,3 +55,20 @@ The last two are only noise: they could hide a cost of a quarter. Ceph copies ea
 - I thought that `snapshot mount` would work on any machine with Ceph's key. Its private master needed a server's certificate. It now makes an authority of its own, in memory.
 - I thought that a mount was ready when it said so. [A user's first call was refused](bugs/new-mount-refuses-first-user.md), which root and slower scripts had never seen.
 - A daemon leaves seven small files in `/run/glockworks` for the next at its mount point. With a new mount point each hour they would pile up, so they are now removed with it.
+
+## An independent check
+
+It found that [pruning killed readers with locks](bugs/pruning-kills-readers-with-locks.md), and [could take the newest](bugs/rotation-can-prune-the-newest.md). By reading, a signal to `snapshot serve` could also cut an unmounting short and leave its bare folder, so the tidying is now a task that the stop waits for.
+
+| Tried | Result |
+|---|---|
+| A user, against modes, lists, a set-id program, a device, writes and quotas, on the store | Only what the modes and lists allow. The program runs as that user |
+| A reader while the file is overwritten and the snapshot pruned, on the store and on Ceph | 62 right reads, and then only `ENOTCONN` |
+| Three loops of `rotate 1x3s` at once, on both | A whole one is always left, and the operator's stays |
+| The manual's backup and restore, with every byte in a name, paths of 3,800 bytes, huge limits, and renamed and removed trees | The same quotas and 178 flags |
+| The time from a mount's appearance to its announcement: plain, read-only, and with the store paused at that moment | 8 to 24 ms in 12 mounts. Four that were stopped or unmounted at once ended cleanly |
+
+A clock's jumps were judged only by reading and by the unit tests. These are left as they are:
+
+- Of two runs in the same second, one fails because the name is taken, or the snapshot already gone. The other has done the work.
+- Each mounted snapshot may fill a cache of `memory` under `[nodes]`, and nothing limits how many are mounted. A search through all 31 was not measured.

@@ -1,6 +1,6 @@
 //! Agreeing with the kernel on what each side will do.
 
-use glockworks_fs::interface::PAGE_BYTES;
+use glockworks_fs::interface::{Operations, PAGE_BYTES};
 use nix::errno::Errno;
 use zerocopy::IntoBytes;
 
@@ -10,8 +10,6 @@ use super::request::Request;
 /// An open with `O_TRUNC` is left to be an open and a truncate. As one request, it would empty the
 /// file in the kernel twice, and once under no lock.
 const WANTED: u64 = capability::ASYNC_READ
-    | capability::POSIX_LOCKS
-    | capability::FLOCK_LOCKS
     | capability::FILE_HANDLES
     | capability::BIG_WRITES
     | capability::MAX_PAGES
@@ -23,6 +21,29 @@ const WANTED: u64 = capability::ASYNC_READ
     | capability::MAP_DIRECT_HANDLES
     // Makes a cached `read` check the attributes' timeout, which ends with the lease.
     | capability::AUTO_INVALIDATE_DATA;
+
+const LOCKS: u64 = capability::POSIX_LOCKS | capability::FLOCK_LOCKS;
+
+/// What depends on the volume, and only the handshake can settle.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Terms {
+    /// The kernel judges by access control lists.
+    heeds_lists: bool,
+    /// The kernel keeps programs' locks, so they outlast the daemon, and no holder has to be killed.
+    /// That is right only for a snapshot, which shares no lock with any other mount.
+    keeps_locks: bool,
+}
+
+impl Terms {
+    pub fn of(filesystem: &impl Operations) -> Self {
+        Self { heeds_lists: filesystem.takes_lists(), keeps_locks: filesystem.is_snapshot() }
+    }
+
+    fn wanted(self) -> u64 {
+        let lists = if self.heeds_lists { capability::ACCESS_LISTS } else { 0 };
+        WANTED | lists | if self.keeps_locks { 0 } else { LOCKS }
+    }
+}
 
 /// What differs between the kernels that we run on.
 #[derive(Clone, Copy, Debug, Default)]
@@ -45,7 +66,7 @@ pub fn answer(
     send: impl FnOnce(&[u8]) -> Result<(), Errno>,
     mut request: Request,
     writes_from_copies: bool,
-    heeds_lists: bool,
+    terms: Terms,
     most_pages: usize,
 ) -> Result<Kernel, Errno> {
     let init: InitIn = request.take()?;
@@ -56,7 +77,7 @@ pub fn answer(
     if offered & capability::EXTENDED_INIT != 0 {
         offered |= u64::from(request.take::<u32>()?) << 32;
     }
-    let agreed = offered & (WANTED | if heeds_lists { capability::ACCESS_LISTS } else { 0 });
+    let agreed = offered & terms.wanted();
     let reply = InitOut {
         major: abi::MAJOR_VERSION,
         minor: abi::MINOR_VERSION,

@@ -8,6 +8,7 @@ del M[1:]
 
 
 def main():
+    subprocess.run(["sed", "-i", r"s/^\(# \)\?hold_seconds = .*/hold_seconds = 10/", DIR + "/cluster.toml"], check=True)
     open(f"{M[0]}/scene", "w").close(), os.chmod(f"{M[0]}/scene", 0o644), subprocess.run(["sync", "-f", M[0]], check=True)
     gw("snapshot", "create", "monday", "--config", DIR).check_returncode(), os.mkdir(VIEW)
     for turn in range(20):

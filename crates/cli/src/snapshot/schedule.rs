@@ -84,17 +84,19 @@ impl Scheduled {
 
     /// A rule counts only periods that have a snapshot, so an outage costs none. One from the future
     /// is left alone, and not counted: it would take the place of a new one.
+    ///
+    /// Only those before the latest whole one can go. So servers that go by different lists, clocks
+    /// or rules cannot each delete the one that the other keeps, and none deletes one being taken.
     fn surplus(&self, rules: &[Rule], now: u64) -> BTreeSet<u64> {
         let past = self.whole.range(..=now).copied();
-        let mut surplus = BTreeSet::from_iter(past.clone());
+        let mut surplus = BTreeSet::from_iter(past.clone().chain(self.unfinished.iter().copied()));
         for Rule { count, period_seconds } in rules {
             let mut firsts = BTreeMap::new();
             past.clone().for_each(|time| _ = firsts.entry(time / period_seconds).or_insert(time));
             firsts.values().rev().take(*count).for_each(|time| _ = surplus.remove(time));
         }
-        // Another server may still be taking a later one.
-        let over = self.unfinished.range(..past.max().unwrap_or_default());
-        surplus.extend(over.filter(|time| !self.whole.contains(time)));
+        let latest = past.max().unwrap_or_default();
+        surplus.retain(|&time| time < latest);
         surplus
     }
 }
@@ -161,6 +163,14 @@ mod tests {
         let mut scheduled = Scheduled { unfinished: [10, 30].into(), ..Default::default() };
         assert!(run(&mut scheduled, &rules("5x1h"), 20));
         assert_eq!((scheduled.whole, scheduled.unfinished), ([20].into(), [30].into()));
+    }
+
+    #[test]
+    fn two_servers_never_delete_the_latest_between_them() {
+        let before = Scheduled { whole: [20].into(), unfinished: [10].into() };
+        let after = Scheduled { whole: [10, 20].into(), ..Default::default() };
+        assert_eq!(before.surplus(&rules("1x1h"), 30), [10].into());
+        assert_eq!(after.surplus(&rules("1x1h"), 30), [].into());
     }
 
     #[test]

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use glockworks_machine::linux::automount::{self, Catalogue};
-use glockworks_runtime::{Instant, block_on, now, sleep};
+use glockworks_runtime::{Instant, block_on, now, sleep, spawn};
 use nix::errno::Errno;
 use nix::mount::{MntFlags, umount2};
 use tokio::signal::unix::{SignalKind, signal};
@@ -71,9 +71,10 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         Scheduled::list(&server.config).await?;
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
+        // A signal must not cut an unmounting short.
+        spawn(Rc::clone(&server).tidy(arguments.idle));
         let served = tokio::select! {
             served = automount::serve(&folder, Rc::clone(&server)) => served,
-            () = server.tidy(arguments.idle) => Ok(()),
             _ = terminate.recv() => Ok(()),
             _ = interrupt.recv() => Ok(()),
         };
@@ -178,7 +179,7 @@ impl Server {
     }
 
     /// A withdrawn snapshot is taken from its readers: one forgotten shell must not fill the disk.
-    async fn tidy(&self, idle: Duration) {
+    async fn tidy(self: Rc<Self>, idle: Duration) {
         loop {
             sleep(FRESHNESS).await;
             let places = self.places.borrow().clone();

@@ -135,7 +135,11 @@ fn an_artist_gets_a_file_back(farm: &Farm, machine: &Config) {
     }
 
     // A forgotten reader does not keep the oldest, and is not shown anything else in its place.
-    let mut forgotten = File::open(farm.path(&format!("{first}/files/budget"))).unwrap();
+    // Nor is it killed for its lock, which HDF5 takes on every file that it reads.
+    let open = || File::open(farm.path(&format!("{first}/files/budget"))).unwrap();
+    let mut forgotten = open();
+    forgotten.lock_shared().unwrap();
+    assert!(matches!(open().try_lock(), Err(fs::TryLockError::WouldBlock)));
     let third = save_and_rotate(farm, "three", "2x1s");
     let scheduled = [&second, &third].map(|folder| folder.replace("past/", "_"));
     assert_eq!(names(farm), ["by-hand", &scheduled[0], &scheduled[1]]);

@@ -170,7 +170,7 @@ fn answer(
                 |it| device.reply(unique, it, &[]),
                 request,
                 false,
-                false,
+                handshake::Terms::default(),
                 abi::MOST_PAGES,
             )?;
         }

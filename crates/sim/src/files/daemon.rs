@@ -7,6 +7,7 @@ use futures::channel::oneshot;
 use glockworks_cluster::Member;
 use glockworks_fs::Filesystem;
 use glockworks_fs::interface::{Operations, UpperCache};
+use glockworks_fuse::handshake::Terms;
 use glockworks_mount::{Ended, Incarnation, Service};
 
 use super::translator::Exposure;
@@ -86,7 +87,7 @@ impl Daemon {
         if !std::mem::replace(&mut self.is_connected, true) {
             let agreed = self
                 .service
-                .shake_hands(self.kernel.writes_from_copies(), filesystem.takes_lists())
+                .shake_hands(self.kernel.writes_from_copies(), Terms::of(&filesystem))
                 .await;
             agreed.expect("the model's handshake is valid");
             self.service.connect(&incarnation, "/".as_ref(), 0).await;
