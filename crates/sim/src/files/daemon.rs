@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use glockworks_cluster::Member;
 use glockworks_fs::Filesystem;
-use glockworks_fs::interface::{Operations, UpperCache};
+use glockworks_fs::interface::UpperCache;
 use glockworks_fuse::handshake::Terms;
 use glockworks_mount::{Ended, Incarnation, Service};
 
