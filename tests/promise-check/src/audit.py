@@ -1,6 +1,9 @@
 """One run: start a cluster, load it, break it, read everything back twice, run fsck, and judge the record."""
 import argparse, contextlib, datetime, itertools, json, math, os, random, re, shlex, shutil, signal, subprocess as sp, sys, threading, time
-import clients
+import clients, features
+from damage import Damage
+
+clients.KINDS |= features.KINDS
 
 now, sleep = time.monotonic, time.sleep
 MIXES = [["file"], ["names"], ["names", "names", "tree"], ["file", "file", "log"], ["file", "log", "names", "tree", "locks"],
@@ -8,12 +11,13 @@ MIXES = [["file"], ["names"], ["names", "names", "tree"], ["file", "file", "log"
          ["log"], ["frames"], ["frames", "file", "names"], ["punch", "file", "log"], ["rights", "names"], ["file", "log", "rights", "punch", "locks"],
          ["publish", "publish", "popular"], ["publish", "tiles", "quiet"], ["quiet", "quiet", "log"], ["tiles", "file"], ["lists", "sweep", "names"],
          ["handles"], ["handles", "handles", "publish"], ["handles", "tree", "lists"], ["texture", "log"], ["heirs"], ["heirs", "publish"],
-         ["holders", "file"], ["holders", "log", "names"]]
+         ["holders", "file"], ["holders", "log", "names"], ["quota"], ["quota", "publish"], ["sealed"], ["sealed", "file", "quota"], ["relic", "frames", "log"]]
 
 
 def make_plan(a):
     r = random.Random(a.seed)
     nodes, mix = a.nodes or r.choice([3, 3, 3, 4, 4, 5, 6, 9]), a.work.split(",") if a.work else r.choice(MIXES)
+    mix = [k for k in mix if a.binary != "local" or k not in features.KINDS] or ["file"]
     groups = []
     for g in range(max(len(mix), r.choice([3, 5, 7]))):
         on = r.sample(range(nodes), (nodes if mix[0] == "log" else 8) if nodes > 8 and g == 0 else r.randint(2, min(nodes, 4)))
@@ -27,23 +31,26 @@ def make_plan(a):
     for kind in r.sample([k for k in mix if clients.KINDS[k].WATCH] * 2, k=r.choice([0, 1, 1, 2])) if any(clients.KINDS[k].WATCH for k in mix) else []:
         writers = r.sample(range(nodes), r.choice([1, 2, 3]))
         groups.append(dict(id=len(groups), kind=kind, period=r.choice([20, 1000]), signals=False, writers=len(writers), nodes=writers + [*range(min(nodes, 6))] * 2))
+    if a.binary != "local":  # any run may meet `rot`
+        groups.append(dict(id=len(groups), kind="relic", period=1000, signals=False, nodes=r.sample(range(nodes), 1)))
     for g in groups:
-        g["user"] = r.random() < .3 and g["kind"] not in ("rights", "lists", "sweep", "handles", "heirs")
+        g["user"] = r.random() < .3 and g["kind"] not in ("rights", "lists", "sweep", "handles", "heirs", *features.KINDS)
     size = "1T" if "fill_store" in (a.faults or "") else r.choice(["1G", "1G", "1G" if "fill" in (a.faults or "") else "1T"])
     size = "2G" if a.ceph else "16G" if a.tight or {"streams", "sweep"} & {*mix} else size
-    [g.update(period=1000) for g in groups if g["kind"] == "holders"]
+    [g.update(period=1000) for g in groups if g["kind"] in ("holders", "quota")]
     [g.update(period=8) for g in groups if g["kind"] == "streams"]
     return dict(size=size, small_store=size == "1T" and ("fill_store" in (a.faults or "") or r.random() < .5) and not a.disk, trace=r.random() < .6, etcds=r.choice([1, 1, 1, 3]),
                 seed=a.seed, nodes=nodes, groups=groups, think=r.choice([0, 0, .001]), real=int(a.binary != "local"), without=a.without.split(","),
                 faults=a.faults or r.choice(["none", "single", "single", "any", "any", "any"]),
-                policy=a.policy or r.choice(["defer"] * 7 + ["bounce"]), memory=r.choice(["256M", "256M", "32M"]))
+                policy=a.policy or r.choice(["defer"] * 7 + ["bounce"]), memory=r.choice(["256M", "256M", "32M"]),
+                binary=a.binary, hard=a.hard, counted=r.random() < .4 and a.binary != "local" and not a.tight)
 
 
-class Run:
+class Run(Damage):
     def __init__(s, a):
         s.a, s.plan, s.dir, s.r = a, make_plan(a), a.folder, random.Random(f"faults/{a.seed}")
         s.c, s.procs, s.cid, s.tables = f"{s.dir}/cluster", {}, 0, itertools.count(1)
-        s.facts = dict(episodes=[], losses=[], trouble=[], ended={}, notes=[], deaths=[], kills=[], pids={}, snapshots=[], unmounts=[], members=[], sweeps=[], spots=[], wall=time.time() - now())
+        s.facts = dict(episodes=[], losses=[], trouble=[], ended={}, notes=[], deaths=[], kills=[], pids={}, snapshots=[], unmounts=[], members=[], sweeps=[], spots=[], rot=[], wall=time.time() - now())
         s.plan.update(record=f"{s.dir}/record", stop=f"{s.dir}/stop",
                       mounts=[f"{s.c}/local" if a.binary == "local" else f"{s.c}/mnt/{i}" for i in range(s.plan["nodes"])])
         s.config, s.current = s.c, dict(kinds=[], victims=[], what=[], single=True, chaos=False)  # for commands, and the latest episode
@@ -422,7 +429,8 @@ class Run:
         return r.choice([r.uniform(22.5, 25.5), r.uniform(25.5, 28), r.uniform(31, 36)])
 
     def f_store_gone(s, e, r):
-        t = s.outage(e, r)
+        t = s.outage(e, r) + 10 * s.a.hard
+        e["no error"] = s.a.hard and e["kinds"] == ["store_gone"]
         s.pause(e, "store", t) if r.random() < .5 else (s.kill(e, ["store"]), s.revive(e, ["store"], t))
         e["healed"] = now()
 
@@ -484,10 +492,10 @@ class Run:
 
     SINGLE = ("kill_node " * 6 + "fence " * 3 + "pause_node " * 2 + "cut_node " * 2 + "kill_master kill_store " * 2 + "term_node cut_disk "
               "cut_masters cut_peers cut_one_master pause_master cut_master drain grow kill_clients stop_clients fill fill kill_etcd "
-              "kill_three kill_supervisor freeze starve starve slow_node slow_node slow_master slow_peers small_packets lossy empty_etcd lazy_umount snapshot snapshot").split()
+              "kill_three kill_supervisor freeze starve starve slow_node slow_node slow_master slow_peers small_packets lossy empty_etcd lazy_umount snapshot snapshot scrub rot").split()
     HARSH = ("store_away kill_masters kill_node_and_store kill_node_and_store kill_all kill_all resets resets resets "
              "store_gone master_stuck node_gone node_stuck masters_away "
-             "slow_disk slow_disk slow_all bad_store_link new_era hiccups storm storm kill_two kill_two kill_node_and_master lost_on_bridge").split()
+             "slow_disk slow_disk slow_all bad_store_link new_era hiccups storm storm kill_two kill_two kill_node_and_master lost_on_bridge go_back").split()
 
     def watch(s, e, command):
         began = now()
@@ -628,6 +636,7 @@ class Run:
             if any(g["kind"] == "handles" for g in p["groups"]):
                 os.setxattr(f"{top}/w/h{i}", "system.posix_acl_default", clients.Handles.DEFAULT)
         os.umask(mask)
+        real and s.prepare_features()
         s.a.tight and sp.run(["fallocate", "-l", str(shutil.disk_usage(top).free - (3 << 29)), f"{top}/w/ballast"], check=True)
         sp.run(["sync", top, f"{top}/w", *(f"{top}/w/h{i}" for i in range(clients.SHARED))], check=True)
         s.a.disk and sp.run(["sync", "-f", s.a.disk])
@@ -663,6 +672,7 @@ class Run:
             s.fsck()
             s.gw("up", s.c)
             s.read_back()
+            s.check_upkeep()
             rm = sp.run(["timeout", "60", "rm", "-rf", f"{p['mounts'][-1]}/w"], capture_output=True, text=True)
             rm.returncode and s.trouble("cannot delete", rm.stderr[:500])
             s.fsck(empty=True)
@@ -680,7 +690,8 @@ class Run:
                 if "killed a program" in line:
                     t = datetime.datetime.fromisoformat(line[:26] + "+00:00").timestamp() - s.facts["wall"]
                     s.facts["kills"].append([int(name[5:-4]), t, int(re.search(r"process=(\d+)", line)[1]), line.split("killed a program: ")[1].strip()])
-                if "panicked" in line or " ERROR " in line and not name.startswith("etcd") and not re.search("been fenced from|no lease|failing the calls that need a silent|the fence agent failed|locks wait for proof", line):
+                if "panicked" in line or " ERROR " in line and not name.startswith("etcd") and not re.search("been fenced from|no lease|failing the calls that need a silent|the fence agent failed|locks wait for proof", line) \
+                        and not s.explains(line, datetime.datetime.fromisoformat(line[:26] + "+00:00").timestamp() - s.facts["wall"]):
                     s.facts["trouble"].append(["panic" if "panicked" in line else "error logged", f"{name}: {line.strip()[:400]}"])
         s.save()
 
@@ -732,6 +743,7 @@ if __name__ == "__main__":
         ap.add_argument("--tight", action="store_true", help="a tenth of the volume is free, so that each fault on a hole takes its room at once")
         ap.add_argument("--agent", action="store_true", help="nodes are mounted by the helper, on machines whose power a mock fence agent cuts")
         ap.add_argument("--device", type=int, choices=[512, 4096], help="as --agent, on loop devices with sectors of this size")
+        ap.add_argument("--hard", action="store_true", help="as --agent, with hard mounts")
         a = ap.parse_args()
         from farm import Farm
-        (Farm if a.agent or a.device else Run)(a).go()
+        (Farm if a.agent or a.device or a.hard else Run)(a).go()

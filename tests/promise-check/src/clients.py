@@ -130,7 +130,8 @@ class Client:
 
     def close(s, fd):
         s.fds.discard(fd)
-        s.call("close", [], os.close, fd)
+        is_writable = fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY
+        s.call("close", ["writable"] * is_writable, int if is_writable and "AUDIT_FAKE_CLOSE" in os.environ else os.close, fd)
 
     def connect(s):
         """Waits until the node answers. Never mistakes the folder under the mount for the volume."""
@@ -263,7 +264,7 @@ class Work:
 
     def step(w, may_write):
         if w.c.r.random() < w.forgetful:  # a remount that changes nothing makes the kernel drop its unused names and inodes, as when memory is short
-            w.c.call("evict", [], libc.mount, None, w.plan["mounts"][w.c.node].encode(), None, 32 | 2 | 4 | 1024, None)
+            w.c.call("evict", [], libc.mount, None, w.plan["mounts"][w.c.node].encode(), None, 32 | 2 | 4, None)
         if w.c.cid % 5 == 0 and w.plan["real"] and not isinstance(w, Locks) and now() > getattr(w.c, "rested", 0) + 1.5:  # so that some calls begin late in a fault
             time.sleep(w.c.r.uniform(2, 4))
             w.c.rested = now()
@@ -581,8 +582,8 @@ class Punch(File):
 
 class Log(Work):
     """Lines appended to one file, and readers that follow it."""
-    WRITES, READS = dict(append=10, fsync=1, dirty=3, touch=.5, syncfs=.05), dict(tail=4, mtail=1, stail=2, peek=2, reopen=1, advise=.3)
-    WATCH = "tail mtail stail stail peek peek".split()
+    WRITES, READS = dict(append=10, fsync=1, dirty=3, touch=.5, syncfs=.05), dict(tail=4, mtail=1, stail=2, peek=2, seekend=1, reopen=1, advise=.3)
+    WATCH = "tail mtail stail stail peek peek seekend".split()
 
     def setup(w, r):
         w.writes.setdefault("append", 10)
@@ -606,8 +607,12 @@ class Log(Work):
     def append(w, c, r):
         (fd, h), tag, n = w.fd(how := r.choice(w.adds)), c.fresh(), r.choice(w.sizes)
         line = w.line(tag, n)
-        c.call("append", [tag, n, how, h], add, how, fd, [line] if r.random() < .7 else [line[:7], line[7:]])
-        (at := os.lseek(fd, 0, os.SEEK_CUR)) >> 62 and c.call("tell", [], int, at)
+        pieces = [line] if r.random() < .7 else [line[:7], line[7:]]
+        c.call("append", [tag, n, how, h], lambda: add(how, fd, pieces) and os.lseek(fd, 0, os.SEEK_CUR))
+
+    def seekend(w, c, r):  # recorded as a read of nothing, with a size
+        fd = w.fd(r.choice(["ro", *w.h]))[0]
+        c.call("tail", ["SEEK_END"], lambda: [0, 0, 0, False, os.lseek(fd, 0, os.SEEK_END)])
 
     def fsync(w, c, r):
         fd, h = w.fd(r.choice(w.adds))
@@ -1094,7 +1099,7 @@ class Frames(Work):
                     at, piece = at + n, piece[n:]
         failed = c.call("render", [label, how], go)[0] or sync and c.call("fsync", [label], os.fsync, fd)[0]
         c.fds.discard(fd)
-        if c.call("close", [], os.close, fd)[0] or failed:
+        if c.call("close", [label], os.close, fd)[0] or failed:
             return c.call("own", ["unlink"], os.unlink, name, dir_fd=c.root)
         c.call("own", ["rename"], os.rename, name, f"{w.path}.slot{r.randrange(3)}", src_dir_fd=c.root, dst_dir_fd=c.root)
 

@@ -21,7 +21,7 @@ from machine import Machine
 
 Episode = dict[str, Any]
 # These act on the store, and a machine can mount a device only once.
-NOT_ON_A_DEVICE = set("second_mount kill_store cut_disk slow_node store_away store_gone kill_node_and_store resets slow_disk bad_store_link hiccups lost_on_bridge".split())
+NOT_ON_A_DEVICE = set("go_back second_mount kill_store cut_disk slow_node store_away store_gone kill_node_and_store resets slow_disk bad_store_link hiccups lost_on_bridge".split())
 VARIABLES = {f"GLOCKWORKS_{name}" for name in ("NODE", "ADDRESS", "INCARNATION", "CAUSE")}
 
 
@@ -57,7 +57,7 @@ class Farm(Run):
         output("mount", "--bind", "--make-shared", f"{self.c}/mnt", f"{self.c}/mnt")
         block = self.read("store", "ip").rsplit(".", 2)[0]
         for number, name in enumerate(self.nodes):
-            self.machines.append(machine := Machine(self.dir, number, f"{block}.100.{number + 1}"))
+            self.machines.append(machine := Machine(self.dir, number, f"{block}.100.{number + 1}", self.a.hard and not os.environ.get("AUDIT_SOFT")))
             os.mkdir(machine.mount_point)
             Path(f"{self.c}/run/{name}.ip").write_text(machine.address)
             self.configure(name)

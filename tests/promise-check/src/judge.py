@@ -5,16 +5,16 @@ be lost. If that fails at or after a crash, it is checked again with the crashed
 either happened within its call or never did, so whatever another node saw still binds all later reads.
 """
 import bisect, collections, itertools, json, os, sys, zlib
+import judge_features
+from judge_features import UNSURE, UNSYNCED_SECONDS as WINDOW
 
 INF, PAGE = float("inf"), 4096
-UNSURE = {"EIO", "ENOTCONN", "ECONNABORTED", "ENOLCK", "NOREPLY"}
-WINDOW = 6  # "at most about the last five seconds"
 ERRORS = dict(stat="ENOENT", getxattr="ENODATA", excl="EEXIST", creat="EISDIR ELOOP", mkdir="EEXIST", symlink="EEXIST", unlink="ENOENT EISDIR",
               rmdir="ENOENT ENOTDIR ENOTEMPTY", rename="ENOENT EEXIST EISDIR ENOTDIR ENOTEMPTY", link="ENOENT EEXIST EPERM",
               linkfd="ENOENT EEXIST", mkchild="ENOENT EEXIST", rmchild="ENOENT", lstat="ENOENT", hold="ENOENT ELOOP",
               setup="EEXIST ENOENT", look="ENOENT", move="ENOENT EINVAL", lock="EAGAIN EINTR ETXTBSY", own="ENOENT", seekdata="ENXIO", cwd="ENOENT",
-              tmplink="EEXIST", byhandle="ESTALE", view="ENOENT", grant="EPERM", owner="ENOENT", **{"try": "EACCES ENOENT ENODATA"})
-SYNCS = ("fsync", "msync", "syncfs", "syncdirs", "setup")
+              tmplink="EEXIST", byhandle="ESTALE", view="ENOENT", grant="EPERM", owner="ENOENT", **{"try": "EACCES ENOENT ENODATA"}, **judge_features.ERRORS)
+SYNCS = ("fsync", "msync", "syncfs", "syncdirs", "setup", "empty")
 MAPPED = ("mapped", "outage")  # losses that can take only stores to mappings; the second is not allowed, but has a name of its own
 
 
@@ -66,7 +66,7 @@ def linearize(steps, state):
         (writes if is_write else reads).pop(bit), free.append(bit)
 
 
-class Judge:
+class Judge(judge_features.Features):
     def __init__(j, record, only=None):
         j.record, j.f = record, json.load(open(f"{record}/facts.json"))
         j.plan, j.episodes, j.zero = j.f["plan"], j.f["episodes"], j.f["plan"]["start"]
@@ -283,6 +283,8 @@ class Judge:
                 es = j.during(o)
                 if any(o.cid in e.get("stopped", []) for e in es):
                     took = 0
+                if j.plan["hard"]:  # the time does not count while the node lacks the disk or a lease
+                    took = min([took] + [o.t1 - e.get("healed", e["recovering"]) for e in es if o.node in e["victims"] or {"store_gone", "store_away"} & {*e["kinds"]}])
                 excused = any(o.node in e["victims"] or not e["single"] for e in es)
                 if o.err != "NOREPLY" and o.op != "lock":
                     kind = "no fault" if not es else "victims or several faults" if excused else "bystanders of one fault"
@@ -294,7 +296,9 @@ class Judge:
                     j.flag(f"10 s ({es[0]['kinds'][0] if es else 'no fault'})", where)
                 elif took > 3.5 and not excused and o.op != "lock" and any(e.get("starved", o.node) != o.node for e in es):
                     j.flag("a starved program holds up another node for over 2.5 s", where)
-                if o.err in UNSURE or o.op == "connect" and o.err:
+                if o.err == "EIO" and j.meets_rot(o):
+                    j.count["reads refused for damage"] += 1
+                elif o.err in UNSURE or o.op == "connect" and o.err:
                     j.count["calls failed by a fault"] += 1
                     lost = [(t, what) for t, began, what in j.losses[o.node] if began < o.t1]
                     dead_handle = any(connected < t + 1 and (what not in MAPPED or o.err != "EIO") for t, what in lost)
@@ -306,7 +310,7 @@ class Judge:
                         j.flag("a lock counted from SEEK_END gives ENOLCK", where)
                     elif dead_handle or o.err == "NOREPLY" or excused and j.may_fail(o):
                         pass
-                    elif o.op in SYNCS and lost and told[(once := (o.cid, o.op == "syncfs" or o.key, lost[-1]))] < 2:
+                    elif o.op in SYNCS and lost and told[(once := (o.cid, o.op == "syncfs" or (o.args[0] if o.key.startswith("quota") else o.key), lost[-1]))] < 2:
                         told[once] += 1  # a loss is reported once through a handle and once to a thread, however late
                     elif o.err == "EIO" and (o.op in ("fsync", "msync") or "sync" in o.args) and j.dead_writers(o):
                         j.alarms.append((o, where))
@@ -319,6 +323,8 @@ class Judge:
                     elif o.err == "EIO" and o.op == "syncfs" and (how := next((how for how in ("fallocate", "pinned") for some in j.clients for x in some if x.err == "EIO" and
                                                                                x.node == o.node and x.t0 < o.t1 and x.op != "syncfs" and j.raced(x, how)), None)):
                         j.flag(f"a sync fails after a {'pinned store beside another call' if how == 'pinned' else 'punch, as did an earlier one'}", where)
+                    elif j.plan["hard"] and any(e.get("no error") for e in es):
+                        j.flag(f"a hard mount fails a call in an outage: {o.op} {o.err}", where)
                     elif excused:
                         j.flag(f"an error long before 25 s, on a node that was not fenced: {o.op} {o.err} ({'+'.join(es[0]['kinds'])})", where)
                     else:
@@ -362,7 +368,7 @@ class Judge:
             if told[handle] > len(deaths):
                 j.flag("a loss is reported twice through one handle", where)
             elif any(x.loss for *_, calls in deaths for x in calls):
-                j.count["losses of another node"] += 1
+                j.count[f"losses of another node, told by {o.op}"] += 1
             else:
                 j.flag("a survivor's fsync fails though the dead writer lost nothing", where)
 
@@ -418,9 +424,9 @@ class Judge:
         changes = [o for o in calls if o.op in ("write", "append", "mswap", "truncate", "fallocate", "set") and did(o) and o.res != -1]
         syncs = [o for o in calls if o.op in ("fsync", "msync") and not o.err]
         refused = [o for o in calls if o.op in ("fsync", "msync") and o.err == "ENOSPC"]  # a loss is reported only once
-        reports = j.reports(calls)
-        j.expose(changes, lambda o: [o] if o.op == "write" and o.args[3] == "sync" and not o.err else
-                 (s for s in syncs if s.op == "fsync" and (o.op != "set" or s.args[0] != "data") or o.op == "mswap" and s.args[0] == o.args[0]),
+        reports, closes = j.reports(calls), [o for o in calls if o.op == "close" and o.args and not o.err]
+        j.expose(changes, lambda o: [o] if o.op == "write" and o.args[3] == "sync" and not o.err else itertools.chain(
+                 (s for s in syncs if s.op == "fsync" and (o.op != "set" or s.args[0] != "data") or o.op == "mswap" and s.args[0] == o.args[0]), closes if o.op == "write" else []),
                  lambda o, s: reports(o, s) or o.args[-1] == s.args[-1] and not any(x.node == o.node and o.t0 < x.t1 and x.t0 < s.t1 for x in refused),
                  lambda o, s: s.op == "fsync" and (o.op in ("mswap", "set") if s.args[0] != "data" else o.op == "mswap" and s.args[1] not in ("rw", "ro")))  # those get mapped
         sound = {o.args[2 if o.op == "write" else 1] for o in changes if o.op in ("write", "mswap", "set") and not o.loss and not o.err}
@@ -564,7 +570,7 @@ class Judge:
     def log(j, key, calls):
         import clients
         appends, copies = [o for o in calls if o.op == "append"], [open(f"{j.record}/{o.res}", "rb").read() for o in calls if o.op == "whole" and o.res]
-        [j.flag("an append leaves the position at 2^62", f"{key} {o.show(j.zero)}") for o in calls if o.op == "tell"]
+        [j.flag("an append leaves the position at 2^62", f"{key} {o.show(j.zero)}") for o in appends if (o.res or 0) >> 62]
         if not copies:
             return
         j.count["histories"] += 1
@@ -602,12 +608,15 @@ class Judge:
             return lambda t: points[bisect.bisect(points, t, key=lambda p: p[0]) - 1][1:]
         done = floor((o.t1, place[o] + o.args[1], o) for o in place if not o.err)
         seen = floor((o.t1, min(max(o.res[1] and sum(o.res[:2]), o.res[4] or 0), len(text)), o) for o in reads if o.op == "tail")
+        begun = floor((o.t0, place[o] + o.args[1], o) for o in place)
+        j.positions(key, appends, place)
         said = set()
         def flag(o, name, more):
             name = j.named(o) or f"appends: {name} ({'fault' if j.during(o, 8) else 'no fault'})"
             name in said or j.flag(name, f"{key} {o.show(j.zero)}; {more}"), said.add(name)
         for o in reads:
             how = "a mapping" if o.op == "peek" or o.args[0] is True else o.args[0] or "read"
+            sizer = "SEEK_END" if how == "SEEK_END" else "fstat"
             if o.op == "peek":  # past the end are zeros, and then SIGBUS
                 at, word = o.args[0], b"" if o.res == -1 else o.res.to_bytes(8, "little").rstrip(b"\0")
                 n, crc, to_end, size = len(word), zlib.crc32(word), len(word) < 8 and not (o.res == -1 and j.may_fail(o)), None
@@ -618,14 +627,33 @@ class Judge:
                 to_end = to_end and not (n and j.may_fail(o))  # a read that fails part way is short
             if zlib.crc32(text[at:at + n]) != crc or n and at + n > len(text) or (size or 0) > len(text):
                 flag(o, f"{how} showed what is not there now", f"final size {len(text)}")
+            elif (size or 0) > begun(o.t1)[0]:
+                flag(o, f"{sizer} counts an append that failed, or had not begun", f"at most {begun(o.t1)[0]} bytes were there")
             for (least, proof), what in ((done(o.t0), "an append that had returned"), (seen(o.t0), "what another reader had seen")):
                 if to_end and at + n < least or size is not None and size < least:
-                    flag(o, f"{how if size is None or size >= least else 'fstat'} missed {what}", f"{least} bytes were there:\n{proof.show(j.zero)}")
+                    flag(o, f"{how if size is None or size >= least else sizer} missed {what}", f"{least} bytes were there:\n{proof.show(j.zero)}")
                     break
             if o.op == "tail" and any(x not in ends and x % PAGE for x in [size or 0, (at + n) * bool(n and to_end)]):
                 flag(o, f"{how} ended inside an append", "and not at the end of a page")
             if o.op == "tail" and to_end and any(x.t1 < o.t0 and o.t1 < x.loss[0] for x in gone if not x.err):
                 flag(o, f"{how} missed an append that was lost later", "")
+
+    def positions(j, key: str, appends: list[Call], place: dict[Call, int]) -> None:
+        """An append that overlaps no other node's must leave the position at its own end."""
+        starts, reach = [o.t0 for o in appends], collections.Counter()  # until when each node's appends so far may have acted
+        for i, o in enumerate(appends):
+            reach[o.node] = max(reach[o.node], o.limit if o in place else o.t1)
+            if o.err or o.args[2] != "append" or o not in place or o.res >> 62:
+                continue
+            if any(node != o.node and until > o.t0 for node, until in reach.items()) or any(x.node != o.node for x in appends[i:bisect.bisect(starts, o.t1)]):
+                j.count["wrong positions after a race"] += o.res != place[o] + o.args[1]
+                continue
+            j.count["positions"] += 1
+            j.ops.add("position")
+            if o.res != place[o] + o.args[1]:
+                failed = [x for x in appends[:i] if x not in place and x.t1 > o.t0 - 8]
+                cause = "as its node was fenced" if j.losses_near(o) else "after a lost append" if any(not x.err for x in failed) else "after a failed append" if failed else "with no cause"
+                j.flag(f"a lone append's position is wrong, {cause}", "\n".join([f"{key}: it ends at {place[o] + o.args[1]}"] + [x.show(j.zero) for x in failed[-3:] + appends[max(i - 4, 0):i + 1]]))
 
     # ---- Names. A state is (each name's label, the directories that have a child, what each link() has looked up).
     def names(j, key, calls):
@@ -838,7 +866,8 @@ class Judge:
     def frames(j, key, calls):
         renders, whole = {o.args[0]: o for o in calls if o.op == "render"}, {}
         fsyncs = {o.args[0]: [o] for o in calls if o.op == "fsync" and not o.err}
-        j.expose(renders.values(), lambda o: fsyncs.get(o.args[0], []), lambda o, s: True)
+        closes = {o.args[0]: [o] for o in calls if o.op == "close" and o.args and not o.err}
+        j.expose(renders.values(), lambda o: fsyncs.get(o.args[0], []) + closes.get(o.args[0], []) * (o.args[1] != "mapped"), lambda o, s: True)
         for o in [o for o in calls if o.op == "view" and not o.err]:
             j.count["frames read"] += 1
             made, first = renders.get(o.res[0]), whole.get(o.res[0])
@@ -961,7 +990,7 @@ class Judge:
         for key, calls in j.keys.items():
             key == "-" or getattr(j, key.split(".")[0])(key, calls)
         j.deaths(), j.fencings(), j.others_losses()
-        j.ops |= {*j.plan.get("farm", []), *j.f["spots"]}
+        j.ops |= {*j.plan.get("farm", []), *j.f["spots"], *["hard"] * j.plan["hard"]}
         with open(f"{j.record}/../violations.txt", "w") as out:
             print({k: v for k, v in j.plan.items() if k in ("seed", "nodes", "size", "policy", "memory", "faults")}, file=out)
             for e in j.episodes:

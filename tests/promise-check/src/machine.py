@@ -20,8 +20,8 @@ def signal_all(pids: list[int], number: signal.Signals) -> None:
 
 
 class Machine:
-    def __init__(self, folder: str, number: int, address: str) -> None:
-        self.folder, self.number, self.address = folder, number, address
+    def __init__(self, folder: str, number: int, address: str, is_hard: bool) -> None:
+        self.folder, self.number, self.address, self.is_hard = folder, number, address, is_hard
         self.name, self.mount_point = f"node-{number}", f"{folder}/cluster/mnt/{number}"
         self.switch = threading.RLock()  # held while the machine boots or loses its power
         self.keeper: sp.Popen[bytes] | None = None  # keeps the namespace for as long as there is power
@@ -74,7 +74,7 @@ class Machine:
 
     def mount(self, more: str = "rw") -> sp.Popen[str]:
         cluster = f"{self.folder}/cluster"
-        options = f"_netdev,timeout=0,name={self.name},address={self.address},log={cluster}/log/{self.name}.log,{more}"
+        options = f"_netdev,timeout=0,name={self.name},address={self.address},log={cluster}/log/{self.name}.log,{more}" + ",hard" * self.is_hard
         return self.helper("mount", f"{cluster}/{self.name}", self.mount_point, "-o", options)
 
     def start(self) -> None:

@@ -42,14 +42,18 @@ PROMISES = {
     69: ("the steps of a fencing", "fencing", ""), 71: ("locks wait for the agent", "agent", NODE), 111: ("mount and remount", "agent", ""),
     132: ("only an agent fences", "device", NODE), 138: ("a crashed node is restarted", "agent", "kill_node"), 139: ("umount's flags", "agent", "force_umount second_mount"),
     140: ("a read-only mount", "agent", "remount"), 260: ("holders of lost locks die", "holders", NODE), 264: ("proof spares a machine", "agent", "fence kill_node"), 267: ("what the agent is told", "agent", "power_off freeze kill_three"),
-    269: ("a failed agent is tried again", "agent", "failing_agent"), 352: ("each fencing is logged", "fencing", "")}
+    269: ("a failed agent is tried again", "agent", "failing_agent"), 352: ("each fencing is logged", "fencing", ""),
+    370: ("no quota is exceeded", "charge", ""), 371: ("EDQUOT only when full", "charge", ""), 372: ("a quota's counts are exact", "counted", ""),
+    373: ("a full quota still syncs", "charge", ""), 374: ("a quota's border", "cross", ""), 377: ("hard mounts", "hard", "store_gone"), 379: ("the immutable flag", "seal", ""),
+    381: ("damage is never believed", "inspect", "rot"), 382: ("scrub names just the damage", "scrubbed", ""), 384: ("a store that goes back", ANY, "go_back"),
+    391: ("scan lists what find does", "scanned", ""), 399: ("close makes writes durable", "write render", NODE), 400: ("sizes and positions in a log", "position", "")}
 PROMISES |= {number: (check.__name__.replace("_", " "), f"spot{number}", "") for number, check in SPOTS.items()}
 PROMISES |= {number: (trial.__name__.replace("_", " "), f"trial{number}", "") for number, trial in TRIALS.items()}
 
 # These are about one kind of fault. An error, a long wait or a fencing that the fault does not excuse breaks them too.
-ABOUT_A_FAULT, SERVICE = [17, 46, 49, 50, 51, 52, 53, 63, 64, 70, 74, 76, 78, 79, 80, 82, 84, 85, 86, 87, 88, 104, 112, 115, 139, 171, 220, 269], \
+ABOUT_A_FAULT, SERVICE = [17, 46, 49, 50, 51, 52, 53, 63, 64, 70, 74, 76, 78, 79, 80, 82, 84, 85, 86, 87, 88, 104, 112, 115, 139, 171, 220, 269, 384], \
     "^(30 s|10 s|healthy node fenced|error on a healthy|an error long before|no recovery|nodes did not work|a command fails)"
-LOST = [2, 3, 6, 16, 38, 40, 41, 42, 45, 48, 255]  # The judge cannot tell which of these an old value after a fault breaks.
+LOST = [2, 3, 6, 16, 38, 40, 41, 42, 45, 48, 255, 399]  # The judge cannot tell which of these an old value after a fault breaks.
 
 # (A pattern, the promises that it breaks, the bug.) The first that matches a violation's name counts.
 # A bug's name is that of its file in the project's journal/bugs, or of its script. A violation that has none is shown under its own name.
@@ -58,6 +62,7 @@ BREAKS = [
     ("through /proc/PID/mem", [3, 25], "late-store-is-merged-late"),
     ("though the dead writer lost nothing", [17, 19], "dead-mapper-fails-others-sync"),
     ("killed for another node's death", [17, 19, 262], "crash-kills-other-nodes-mappers"),
+    ("^a kill for stores that were not lost", [19, 46, 262], "surviving-stores-kill-mapper"),
     ("^a sync fails after a pinned", [14, 19], "overwritten-late-store-gives-eio"),
     ("^a sync fails after a punch", [19, 25, 37], "punch-beside-faults-gives-ebusy"),
     ("FIONREAD", [19, 37], "fionread-beside-truncate, -growth, or spared-machine-gives-old-fionread"),
@@ -67,12 +72,13 @@ BREAKS = [
     ("^EAGAIN through an io_uring", [19, 37], "racing-ring-write-is-in-doubt"),
     ("^a punch gives EBUSY", [19, 37, 275], "punch-beside-faults-gives-ebusy"),
     ("^a zeroing gives EBUSY", [19, 37, 275], "zeroing-beside-truncate-gives-ebusy"),
-    ("^the handle of a directory.*after 3 s, beside a rename", [162], "pause-makes-directorys-handle-stale"),
     ("^healthy node fenced, as faults overlapped", [73], "overlapping-faults-fence-nodes"),
-    ("^impossible error: byhandle ENOMEM .(fault|its node)", [37, 49], "dead-mount-makes-handle-stale"),
-    ("^a handle is stale on a dead mount", [49, 162], "dead-mount-makes-handle-stale"),
+    ("^a lone append's position is wrong, as its node was fenced", [19, 400], "racing-append-position-is-wrong"),
 ] + [(pattern, numbers, None) for pattern, numbers in [
     *((f"^the spot check of P{number} ", [number]) for number in SPOTS), *((f"^the trial of P{number} ", [number]) for number in TRIALS),
+    ("^quota: the limit", [370]), ("^quota: refused", [371]), ("^quota: the count", [372]), ("^quota: a name", [374]), ("(fsync|empty) EDQUOT", [373]),
+    ("^a hard mount", [377]), ("immutable", [379]), ("^damaged data|healthy node: inspect", [381]), ("^scrub", [382]), ("gone back is believed", [2, 83, 384]), ("^scan", [391]),
+    ("^a lone append", [19, 400]), ("counts an append that failed", [44, 59, 400]), ("^a handle is stale on a dead mount", [49, 162]),
     ("its undertaker were killed", [3, 6, 49]), ("frozen machine woke", [3, 6]), ("^a ring's append gives EAGAIN after", [19, 60]), ("^an append leaves the position at 2", [19, 45]),
     ("^the handle of a directory.*at once, beside a rename", [162]), ("^impossible error: inherited E(NOENT|STALE) .its node was fenced", [19, 27]), ("^a handle is stale where any other call would give EIO", [45, 162]),
     ("^(10 s|error on a healthy).*[(]umount_without_etcd", [84, 112]), ("^a new mount kills", [139, 262]), ("^a new mount reports", [37, 139]),

@@ -395,7 +395,7 @@ def a_loss_outlasts_restarts() -> None:
 def unfit_timings_are_refused() -> None:
     settings = CLUSTER / "cluster.toml"
     text = settings.read_text()
-    for line in ("lease = 0.5", "disk_outage = 601", "master_silence = 1", "node_silence = 2", "node_silence = 21", "disk_silence = 3", "disk_silence = 21", "lease = -1", "lease = nan"):
+    for line in ("lease = 0.5", "disk_outage = 901", "master_silence = 1", "node_silence = 2", "node_silence = 21", "disk_silence = 3", "disk_silence = 21", "lease = -1", "lease = nan"):
         settings.write_text(text.replace("[timing]", f"[timing]\n{line}"))
         assert command("status").returncode, line
     settings.write_text(text.replace("[timing]", "[timing]\nnode_silence = 6")), order("status")
