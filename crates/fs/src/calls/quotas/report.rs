@@ -12,7 +12,7 @@ use crate::access::Credentials;
 use crate::calls::names::borders::{glance, nearest_top};
 use crate::hot::{Work, answer};
 use crate::interface::{Error, InodeId};
-use crate::peers::allowances::{Recount, gather_counts};
+use crate::peers::allowances::exact_counts;
 use crate::quotas::{Standing, Subject};
 use crate::setback::{Attempt, Setback};
 use crate::volume::Owner;
@@ -56,9 +56,7 @@ impl Quotas {
         if !accounts.is_empty() {
             // What this node has deleted counts until it has been taken apart.
             self.node.space.reaper.await_round().await;
-            let slots =
-                gather_counts(&self.peers, &self.node.member.view(), Recount::Everything).await?;
-            totals.add(slots.into_values().flatten());
+            totals.add(exact_counts(&self.peers).await?.into_values().flatten());
         }
         let counts = Vec::from_iter(totals.0);
         let (mut standings, mut names, mut bytes) = (Vec::new(), KnownNames::new(), 0);

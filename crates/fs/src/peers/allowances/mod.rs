@@ -22,8 +22,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
 use self::book::{Book, Verdict};
-use self::recount::{AtRest, Recent};
-pub(crate) use self::recount::{Recount, gather_counts, recent_counts, report_counts};
+use self::recount::{AtRest, Recent, gather_counts};
+pub(crate) use self::recount::{Recount, exact_counts, recent_counts, report_counts};
 use super::Peers;
 use super::messages::Message;
 use crate::interface::Error;

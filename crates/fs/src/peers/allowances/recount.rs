@@ -73,7 +73,28 @@ pub(crate) async fn report_counts(peers: &Rc<Peers>, recount: Recount) -> Attemp
 }
 
 /// A silent node is not waited for. The disk lacks what it has done in its last seconds.
-pub(crate) async fn gather_counts(
+pub(super) async fn gather_counts(
+    peers: &Rc<Peers>,
+    view: &View,
+    recount: Recount,
+) -> Attempt<BTreeMap<u32, Counts>> {
+    add_slots_at_rest(peers, view, ask_nodes(peers, view, recount).await?).await
+}
+
+/// Waits until each mount has answered or has left the view, by when its journal has been replayed.
+pub(crate) async fn exact_counts(peers: &Rc<Peers>) -> Attempt<BTreeMap<u32, Counts>> {
+    loop {
+        let view = peers.node.member.view();
+        let told = ask_nodes(peers, &view, Recount::Everything).await?;
+        let mut slots = view.members.values().filter(|it| it.has_mount).filter_map(|it| it.slot);
+        if slots.all(|it| told.contains_key(&it)) {
+            return add_slots_at_rest(peers, &view, told).await;
+        }
+        sleep(REREAD_PAUSE).await;
+    }
+}
+
+async fn ask_nodes(
     peers: &Rc<Peers>,
     view: &View,
     recount: Recount,
@@ -86,7 +107,14 @@ pub(crate) async fn gather_counts(
     let others = mounts(view).filter(|&(peer, _)| peer != peers.node.member.incarnation());
     let mut told = BTreeMap::from_iter(join_all(others.map(ask)).await.into_iter().flatten());
     told.insert(peers.node.member.slot(), report_counts(peers, recount).await?);
+    Ok(told)
+}
 
+async fn add_slots_at_rest(
+    peers: &Peers,
+    view: &View,
+    told: BTreeMap<u32, Counts>,
+) -> Attempt<BTreeMap<u32, Counts>> {
     let has_all = view.members.values().filter_map(|it| it.slot).all(|it| told.contains_key(&it));
     let mut at_rest = peers.treasury.at_rest.lock().await;
     if !has_all || at_rest.epoch != Some(view.epoch) {
