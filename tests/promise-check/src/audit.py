@@ -39,7 +39,7 @@ def make_plan(a):
     size = "2G" if a.ceph else "16G" if a.tight or {"streams", "sweep"} & {*mix} else size
     [g.update(period=1000) for g in groups if g["kind"] in ("holders", "quota")]
     [g.update(period=8) for g in groups if g["kind"] == "streams"]
-    return dict(size=size, small_store=size == "1T" and ("fill_store" in (a.faults or "") or r.random() < .5) and not a.disk, trace=r.random() < .6, etcds=r.choice([1, 1, 1, 3]),
+    return dict(size=size, small_store=size == "1T" and ("fill_store" in (a.faults or "") or r.random() < .5) and not a.disk and "go_back" not in (a.faults or ""), trace=r.random() < .6, etcds=r.choice([1, 1, 1, 3]),
                 seed=a.seed, nodes=nodes, groups=groups, think=r.choice([0, 0, .001]), real=int(a.binary != "local"), without=a.without.split(","),
                 faults=a.faults or r.choice(["none", "single", "single", "any", "any", "any"]),
                 policy=a.policy or r.choice(["defer"] * 7 + ["bounce"]), memory=r.choice(["256M", "256M", "32M"]),

@@ -130,8 +130,7 @@ class Client:
 
     def close(s, fd):
         s.fds.discard(fd)
-        is_writable = fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY
-        s.call("close", ["writable"] * is_writable, int if is_writable and "AUDIT_FAKE_CLOSE" in os.environ else os.close, fd)
+        s.call("close", ["writable"] * (fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_ACCMODE != os.O_RDONLY), os.close, fd)
 
     def connect(s):
         """Waits until the node answers. Never mistakes the folder under the mount for the volume."""

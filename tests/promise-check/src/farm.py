@@ -153,7 +153,7 @@ class Farm(Run):
         kinds = "+".join(e["kinds"]) or "no fault"
         if machine.number not in e["victims"] and not e["chaos"] or machine.number in e.get("spared", []) and e["single"]:
             self.trouble(f"a healthy machine loses its power ({kinds})", str(e["what"]))
-        elif machine.number not in e["victims"]:
+        elif machine.number not in e["victims"] and "new_era" not in e["kinds"]:  # that fences all, and a machine in use is not spared
             self.trouble("a healthy machine loses its power, as faults overlapped", str(e["what"]))
         self.switch_off(machine)
         self.facts["agent"].append([machine.number, now()])

@@ -46,7 +46,7 @@ PROMISES = {
     370: ("no quota is exceeded", "charge", ""), 371: ("EDQUOT only when full", "charge", ""), 372: ("a quota's counts are exact", "counted", ""),
     373: ("a full quota still syncs", "charge", ""), 374: ("a quota's border", "cross", ""), 377: ("hard mounts", "hard", "store_gone"), 379: ("the immutable flag", "seal", ""),
     381: ("damage is never believed", "inspect", "rot"), 382: ("scrub names just the damage", "scrubbed", ""), 384: ("a store that goes back", ANY, "go_back"),
-    391: ("scan lists what find does", "scanned", ""), 399: ("close makes writes durable", "write render", NODE), 400: ("sizes and positions in a log", "position", "")}
+    391: ("scan lists what find does", "scanned", ""), 399: ("close makes writes durable", "write sudden", NODE), 400: ("sizes and positions in a log", "position", "")}
 PROMISES |= {number: (check.__name__.replace("_", " "), f"spot{number}", "") for number, check in SPOTS.items()}
 PROMISES |= {number: (trial.__name__.replace("_", " "), f"trial{number}", "") for number, trial in TRIALS.items()}
 
@@ -88,7 +88,7 @@ BREAKS = [
     ("^a read-only mount", [140]), ("is not started again", [138]), ("^a holder outlives", [30, 260]),
     ("snapshot cannot", [231]), ("of a snapshot|^a snapshot has|in a snapshot", [170]), ("^sudden.*hides a loss", [48, 258]), ("^sudden.*node saw", [42]),
     ("^sudden.*rmdir made", [203]), ("rename that survived|rename outlived", [21, 201]), ("^sudden.*syncdir", [2, 39]), ("^sudden.*syncfs", [2, 40]),
-    ("^sudden.*store that another node's", [2, 255]), ("^sudden.*(idle|survivor did)", [41]), ("^sudden.*covered", [2, 38]), ("^sudden.*hole", [200]),
+    ("^sudden.*close covered", [41, 399]), ("^sudden.*store that another node's", [2, 255]), ("^sudden.*(idle|survivor did)", [41]), ("^sudden.*covered", [2, 38]), ("^sudden.*hole", [200]),
     ("^sudden: (fsck|panic)", [89]), ("^a kill |^sudden.*is killed", [19, 46, 262]), ("^a client died", [262, 263]), ("lives on", [261]), ("^sudden.*old (handle|mapping)", [3, 46]),
     ("^the handle of", [162]), ("inherit", [160, 286]), ("tmplink", [37, 161]), ("^with lists", [35, 160]), ("^with the shared cache", [3, 190]),
     ("masters are away", [25, 41, 257]), ("from SEEK_END", [30, 280]), ("truncate or punch in flight|truncate EBUSY", [25, 37, 275, 279]), ("^appends overwritten", [24, 200]),
