@@ -19,7 +19,7 @@ In a check of the promises, with the seed 2715292 and no fault, `FIONREAD` on on
 
 A node whose handles only append [is told by the last of a race](../appenders-and-the-last-of-a-race.md), so its `FIONREAD` lags while appends overlap.
 
-By reading, a `SEEK_END` can do as `FIONREAD` does, if the file is not hot and its thread stands still in the kernel between checking the attributes and reading the size, from before the growth begins.
+By reading, a `SEEK_END` can do as `FIONREAD` does, if the file is not hot, its attributes are cached, and its thread loses its processor in the few instructions between checking those and reading the size. One that [sends a request](seek-end-wakes-to-told-size.md) is safe.
 
 ## What was tried
 

@@ -38,7 +38,7 @@ My first guess was that only `stat` was wrong, as the first script tried nothing
 
 A file that is not hot pays nothing, and neither does a `stat` of a hot file that has not grown meanwhile. A thread that is starved inside a `SEEK_END` of a hot file now [holds its growth up](starved-caller-holds-up-other-nodes.md), as a reader does.
 
-A `SEEK_END` of a file that is *not* hot is not watched, since the kernel may answer it with no request. That remainder is listed [with `FIONREAD`](fionread-beside-growth.md).
+A `SEEK_END` of a file that is *not* hot was not watched, since the kernel may answer it with no request. One that sends a request [now is](seek-end-wakes-to-told-size.md). That remainder is listed [with `FIONREAD`](fionread-beside-growth.md).
 
 ## The test
 

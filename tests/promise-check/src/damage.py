@@ -161,8 +161,8 @@ class Damage:
     def check_count(self: Any, tree: str) -> None:
         """Blocks that a crashed node had lent to holes are in `du` alone, and deleted files may still be on their way out."""
         inodes = dict(line.split() for line in sp.run(["find", tree, "-printf", "%i %b\n"], capture_output=True, text=True).stdout.splitlines())
-        files, size = len(inodes), 512 * sum(map(int, inodes.values()))
-        may_have_loans = tree.endswith("/w") and self.facts["episodes"]
+        files, size = len(inodes), sum(512 * int(sectors) // PAGE * PAGE for sectors in inodes.values())  # a tiny file has one sector, and is free
+        may_have_loans = tree.endswith("/w") and any(e["victims"] or not e["single"] or e.get("full") for e in self.facts["episodes"])
         for _ in range(DELETIONS_PATIENCE):
             said = self.tool("quota", "get", "--json", tree)
             own = min(json.loads(said.stdout or '{"quotas": [{"files": -1, "bytes": -1}]}')["quotas"], key=lambda x: x["files"])

@@ -72,12 +72,15 @@ class Sealed(Work):
         self.is_folder, self.reader, self.writer = r.random() < .4, None, None
         self.writes["seal"] = r.choice([.05, .3, 1])
 
+    def attach(self) -> None:
+        self.c.call("setup", [], os.mkdir if self.is_folder else os.mknod, self.path, dir_fd=self.c.root)
+        reader = self.c.open(self.path, os.O_RDONLY)
+        self.c.call("setup", ["sync"], os.fsync, reader)
+        self.reader = reader
+
     def step(self, may_write: bool) -> None:
         if self.reader is None:
-            self.c.call("setup", [], os.mkdir if self.is_folder else os.mknod, self.path, dir_fd=self.c.root)
-            reader = self.c.open(self.path, os.O_RDONLY)
-            self.c.call("setup", ["sync"], os.fsync, reader)
-            self.reader = reader
+            self.attach()
         super().step(may_write)
 
     def seal(self, c: Client, r: Random | None) -> None:
@@ -113,7 +116,7 @@ class Sealed(Work):
         c.call("meddle", [how := r.choice(list(ways))], ways[how])
 
     def final(self) -> None:
-        self.reader = self.c.open(self.path, os.O_RDONLY)
+        self.attach()
         self.flag(self.c, None)
         self.peek(self.c, None)
         self.seal(self.c, None)  # so that it can be deleted

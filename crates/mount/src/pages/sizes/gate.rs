@@ -215,6 +215,12 @@ impl<F: Operations> SizeGate<F> {
         ceiling > size && self.cx.filesystem.may_have_been_told(inode, ceiling)
     }
 
+    /// Keeps the kernel's size from rising until `thread` has run, since the next writer tells of a size
+    /// before it is true. The reply must follow in the same poll.
+    pub(crate) fn hold_for_seek(&self, inode: InodeId, thread: u32) {
+        self.sizes.send_size(inode, thread, self.sizes.size_bounds(inode).ceiling, Effect::Seek);
+    }
+
     /// Follows [`Self::admit_shown`] for a hot file, whose size this node may have been told before
     /// the others that have it open. The reply must follow in the same poll.
     ///
