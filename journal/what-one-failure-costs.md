@@ -25,7 +25,7 @@ A victim is a random node unless it is the log's host, so a low figure can mean 
 | A machine and its controller are off | | Not run. These runs had no watchdog | 15 | |
 | etcd's quorum and a master are lost | | Not run, since nothing here changes it | 2 | |
 
-No run had a wrong answer, a healthy node fenced, or an unclean `fsck`. One `msync` on a healthy node gave `EIO` in these runs, and one in an earlier run. Each followed a fencing, and was not traced.
+No run had a wrong answer, a healthy node fenced, or an unclean `fsck`. One `msync` on a healthy node gave `EIO` in these runs, and one in an earlier run. Each followed a fencing, and was not traced. The recorder has since met one, which was [the dead node's writable page](bugs/dead-mapper-fails-others-sync.md).
 
 ## The stuttering node
 

@@ -1,7 +1,7 @@
 +++
 status = "open"
 class = "false-errors"
-issue = "**A node's crash can fail one sync on other nodes though nothing was lost**, if it had a page of that file through a handle for reading and writing, or had written to it in its last 2 s without a sync. Check the file, and sync again."
+issue = "**A node's crash can fail one sync on other nodes though nothing was lost**, if it had a page of that file while that was open there for reading and writing, or had written to it in its last 2 s without a sync. Check the file, and sync again."
 scripts = ["dead-mapper-fails-others-sync"]
 +++
 
@@ -12,6 +12,9 @@ Found while making the fix that is named below.
 ## How it shows
 
 It is the price of [telling other nodes of a loss](sync-hides-other-nodes-loss.md).
+
+The page need not have come through that handle. In [a check of the promises](../promise-checks.md), a node that had the file open with `O_RDWR` only loaded from a private mapping of another, read-only handle.
+It was frozen, and a healthy node's `msync` gave `EIO` just after the fencing.
 
 ## The cause
 

@@ -353,9 +353,11 @@ class Judge(judge_features.Features):
 
     def dead_writers(j, o: Call) -> list[tuple[int, float, list[Call]]]:
         """Each death before the end of this sync, with the calls by which that node had changed the file, or got a writable page of it."""
+        def is_writable_page(x: Call) -> bool:  # whichever handle brought it in, another could map it
+            return x.op in ("mload", "read") and any(y.op == "open" and y.node == x.node and y.t0 < x.t1 and y.args[1] & 3 == os.O_RDWR for y in j.keys[o.key])
         def writes(x: Call) -> bool:
-            return x.op in ("write", "append", "truncate", "fallocate", "mswap", "dirty", "fill", "put") or x.op == "mload" and "rw" in x.args
-        deaths = [(node, began, [x for x in j.keys[o.key] if x.node == node and x.t0 < t + 1 and writes(x) and (x.op in ("mswap", "mload", "dirty") or x.t1 > began - WINDOW)])
+            return x.op in ("write", "append", "truncate", "fallocate", "mswap", "dirty", "fill", "put") or is_writable_page(x)
+        deaths = [(node, began, [x for x in j.keys[o.key] if x.node == node and x.t0 < t + 1 and writes(x) and (x.op in ("mswap", "mload", "read", "dirty") or x.t1 > began - WINDOW)])
                   for node, losses in j.losses.items() for t, began, what in losses if node != o.node and began < o.t1 and what != "outage"]
         return [death for death in deaths if death[2]]
 

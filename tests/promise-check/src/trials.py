@@ -378,7 +378,10 @@ def a_lock_stays_cached() -> None:
 
 
 def lose_a_change(path: Path) -> None:
-    save(path), append(path), kill("node-0"), order("up")
+    save(path)
+    file = os.open(path, os.O_WRONLY | os.O_APPEND)
+    os.write(file, b"line\n"), kill("node-0")  # before any close, which would commit it
+    error_of(os.close, file), order("up")
     expect(path.read_bytes(), b"data")
 
 
