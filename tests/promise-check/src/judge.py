@@ -654,7 +654,7 @@ class Judge(judge_features.Features):
             j.ops.add("position")
             if o.res != place[o] + o.args[1]:
                 failed = [x for x in appends[:i] if x not in place and x.t1 > o.t0 - 8]
-                cause = "as its node was fenced" if j.losses_near(o) else "after a lost append" if any(not x.err for x in failed) else "after a failed append" if failed else "with no cause"
+                cause = "as its node was fenced" if any(what == "fenced" and began < o.t1 and o.t0 < t + 1 for t, began, what in j.losses[o.node]) else "after a lost append" if any(not x.err for x in failed) else "after a failed append" if failed else "with no cause"
                 j.flag(f"a lone append's position is wrong, {cause}", "\n".join([f"{key}: it ends at {place[o] + o.args[1]}"] + [x.show(j.zero) for x in failed[-3:] + appends[max(i - 4, 0):i + 1]]))
 
     # ---- Names. A state is (each name's label, the directories that have a child, what each link() has looked up).

@@ -74,7 +74,6 @@ BREAKS = [
     ("^a zeroing gives EBUSY", [19, 37, 275], "zeroing-beside-truncate-gives-ebusy"),
     ("^healthy node fenced, as faults overlapped", [73], "overlapping-faults-fence-nodes"),
     ("^impossible error: byhandle ENOMEM .(fault|its node)", [37, 49], "the price of outage-makes-handle-stale"),
-    ("^a lone append's position is wrong, after a failed", [19, 44, 400], "position-counts-failed-append"),
     ("^a lone append's position is wrong, as its node was fenced", [19, 400], "racing-append-position-is-wrong"),
 ] + [(pattern, numbers, None) for pattern, numbers in [
     *((f"^the spot check of P{number} ", [number]) for number in SPOTS), *((f"^the trial of P{number} ", [number]) for number in TRIALS),
