@@ -64,13 +64,16 @@ Each later window then asks for up to 32 pages' locks, and each claim takes 16 p
 | Pages at once | 1,384 | 127 | 636, 1,856 | 14.9 |
 | Its variant | 1,377 | 124 | 452, 1,283 | 14.5 |
 
-With no keeping, the stores at half of the peak took 53 ms, and the typical task 98. Flat out they still took 149, against 155.
+With no keeping, the stores at half of the peak took 53 ms, and the typical task 98. Flat out they still took 149, against 155. On another machine, whose host took 14 and 20%, the gain did not come again: 289 against 308.
+
+Three kinds of claim (6026303f) ran on that machine too. Its host took up to 46% of the cores, so only the counts mean anything. A claim that takes only free pages, one of four pages, and one that waits for all 16 each still made 18 to 23 calls to hosts for a task, against 20 or 21.
+So a tile is probably still filled in many small pieces, whatever a claim asks for.
 
 **Why none was kept.** Flat out, a tile took 170 to 210 ms in both tables, whatever the design. Taking turns saves a tenth of the processor time, and may halve the peak's latency, but makes a frame's painters wait for each other.
 Going page by page at once cost the outside load, flat out: 1,883 tasks a second against 1,998. The queue gave it 2,339 against 2,057, but the host took 0.3 and 1.8% in those runs. No design ran three times, or had a story in the simulator.
 
 **What to try next.** Tiles share only their edge pages, so no tile should wait for more than two neighbours. The rest of the conflict is the kernel's guess at a window, and our own at a claim.
-Trace one tile's faults in a crowd first. Then try claims that take only free pages, and a fault that is one call to the host, with its range.
+Trace one tile's faults in a crowd first. Then try a fault that is one call to the host, with its range.
 
 ## Slow walks
 
