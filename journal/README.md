@@ -157,6 +157,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Quotas](quotas.md): how quotas are counted without a lock, shared among nodes, and put on a tree that is in use
 - [Removing whole trees](removing-whole-trees.md): why a removal in the background is a rename, a record and an ordinary process
 - [Scanning the disk](scanning-the-disk.md): adding up a volume without its locks and in bounded memory, and `top` by folder
+- [Upgrading a real farm](upgrading-a-real-farm.md): 0.6.0's own daemons beside new ones, under load
 - [What a request leaves out](what-a-request-leaves-out.md): `RWF_APPEND`, and reads into mappings
 - [What an ordinary user could do](what-an-ordinary-user-could-do.md)
 - [Who is hammering the storage](who-is-hammering.md): calls and bytes for each user and program
@@ -182,6 +183,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Claims on names: a publish is one commit](claims-on-names.md)
 - [Connections in a large farm](connections-in-a-large-farm.md): why nodes of a large farm call through a master until they call often
 - [Earlier measurements](earlier-measurements.md)
+- [Everyday jobs](everyday-jobs.md): `du`, `cp -al`, `git` and streams on one or two nodes, beside bindfs and ext4; four changes, and what is left
 - [Fewer calls for a name in a hot directory](fewer-calls-for-a-name.md)
 - [Fewer requests for each task](fewer-requests-for-each-task.md)
 - [Guessing without waiters](guessing-without-waiters.md): why a directory's locks are guessed in cheap batches, and there is no lock for a run of inodes
@@ -368,7 +370,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A healthy node's move once gave `EIO` after 2.7 s, beside a cut link](bugs/early-eio-beside-cut.md)
 - [A call gives `EIO` before its 25 s](bugs/early-eio-in-outage.md)
 - [A damaged group map, or an outage of reads, can give a false `ENOSPC`](bugs/false-enospc-beside-damage.md)
-- [A write through an `io_uring` at 2^62 gives `EFBIG`](bugs/far-ring-write-gives-efbig.md)
 - [With no fence agent, an append fails on a fenced node](bugs/fenced-node-fails-appends.md)
 - [A lone mapper's first fault waits for the disk](bugs/first-fault-waits-for-disk.md)
 - [A full `/run` fails changes and locks](bugs/full-run-refuses-changes.md)
@@ -544,7 +545,9 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A write to a hot file took effect after it had given `EIO`](bugs/failed-write-lands-later.md): a write to a hot file reached its host, and took effect, after it had given `EIO`
 - [A holder that ended on the fault's own error left its child running](bugs/failing-holder-leaves-child.md)
 - [One node's failover gets a healthy node fenced](bugs/failover-fences-bystander.md)
+- [A write through an `io_uring` at 2^62 gives `EFBIG`](bugs/far-ring-write-gives-efbig.md)
 - [A write through an `io_uring` at an offset of 2^62 is appended](bugs/far-ring-write-is-appended.md)
+- [A fault on a locked file spun while its host was of release 0.6.0](bugs/fault-spins-beside-earlier-host.md)
 - [An `fcntl` deadlock over two files was never found](bugs/fcntl-deadlock-of-two-files.md)
 - [`fdatasync` after a prefetch left out other nodes' stores to a mapping](bugs/fdatasync-after-prefetch-misses-store.md)
 - [`msync` and `fdatasync` left out other nodes' stores to a mapping](bugs/fdatasync-skips-other-nodes-stores.md)
