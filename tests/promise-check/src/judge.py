@@ -179,6 +179,10 @@ class Judge(judge_features.Features):
         """A prefix for what goes wrong on a node that serves on after `umount -l`."""
         return "after umount -l, " * any(n == o.node and t < o.t1 and o.t0 < e["end"] for e in j.episodes for n, t in e.get("detached", []))
 
+    def closes(j, calls: list[Call]) -> list[Call]:
+        """Those that have made writes durable, as none did before release 0.7.0."""
+        return [o for o in calls if o.op == "close" and o.args and not o.err and "mixed" not in j.plan]
+
     def reports(j, calls):
         """Gives a test of whether a sync that succeeded would have had to report the loss of a change, even after a fencing."""
         inode = {o.args[0]: o.res for o in calls if o.op == "inode"}
@@ -426,7 +430,7 @@ class Judge(judge_features.Features):
         changes = [o for o in calls if o.op in ("write", "append", "mswap", "truncate", "fallocate", "set") and did(o) and o.res != -1]
         syncs = [o for o in calls if o.op in ("fsync", "msync") and not o.err]
         refused = [o for o in calls if o.op in ("fsync", "msync") and o.err == "ENOSPC"]  # a loss is reported only once
-        reports, closes = j.reports(calls), [o for o in calls if o.op == "close" and o.args and not o.err]
+        reports, closes = j.reports(calls), j.closes(calls)
         j.expose(changes, lambda o: [o] if o.op == "write" and o.args[3] == "sync" and not o.err else itertools.chain(
                  (s for s in syncs if s.op == "fsync" and (o.op != "set" or s.args[0] != "data") or o.op == "mswap" and s.args[0] == o.args[0]), closes if o.op == "write" else []),
                  lambda o, s: reports(o, s) or o.args[-1] == s.args[-1] and not any(x.node == o.node and o.t0 < x.t1 and x.t0 < s.t1 for x in refused),
@@ -868,7 +872,7 @@ class Judge(judge_features.Features):
     def frames(j, key, calls):
         renders, whole = {o.args[0]: o for o in calls if o.op == "render"}, {}
         fsyncs = {o.args[0]: [o] for o in calls if o.op == "fsync" and not o.err}
-        closes = {o.args[0]: [o] for o in calls if o.op == "close" and o.args and not o.err}
+        closes = {o.args[0]: [o] for o in j.closes(calls)}
         j.expose(renders.values(), lambda o: fsyncs.get(o.args[0], []) + closes.get(o.args[0], []) * (o.args[1] != "mapped"), lambda o, s: True)
         for o in [o for o in calls if o.op == "view" and not o.err]:
             j.count["frames read"] += 1

@@ -104,7 +104,7 @@ class Upgrade(Farm, Servers):
     def __init__(self, arguments: argparse.Namespace) -> None:
         arguments.nodes, arguments.faults = 4, arguments.faults or "none"
         super().__init__(arguments)
-        self.plan.update(size="4G", small_store=False, etcds=3, policy="defer", memory="256M")
+        self.plan.update(size="4G", small_store=False, etcds=3, policy="defer", memory="256M", counted=False, mixed=True)
         self.etcds, self.gigabytes = [f"etcd-{index}" for index in range(3)], 4
         self.releases = {"old": f"{self.dir}/old", "new": f"{self.dir}/new"}
         shutil.copy(arguments.upgrade_from, self.releases["old"])
@@ -317,3 +317,7 @@ class Upgrade(Farm, Servers):
         """Some of those promises begin with the level."""
         if self.is_raised:
             super().check_spots()
+
+    def check_upkeep(self) -> None:
+        if self.is_raised:
+            super().check_upkeep()
