@@ -338,6 +338,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A queued call that is woken over 32 times can outlast 30 s](bugs/queued-call-looks-young.md)
 - [A brief firewall that resets TCP and stops UDP gets a healthy node fenced](bugs/rejecting-firewall-fences-node.md)
 - [A very fast scan can take a node past its memory budget, and a rebuild a master](bugs/scan-exceeds-memory-budget.md)
+- [`sendfile`s pass a hot log's pages round for minutes](bugs/sendfiles-pass-pages-round.md)
 - [One bad sector can make the right disk look old, past 224 slots](bugs/shared-ledger-copy-goes-back.md)
 - [A copy between two contended pages may never end if a page takes 0.5 s to come](bugs/slow-copy-between-pages-never-ends.md)
 - [A slow link to the store jams the farm](bugs/slow-link-to-store-jams-farm.md)

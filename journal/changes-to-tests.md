@@ -1605,3 +1605,15 @@ This is a model's reading, at 1673dd32. It had written none of these changes, an
 | Change | Why |
 |---|---|
 | `a_snapshot_stays_as_it_was…` names the connections that it cuts by both ends, and not by their ports | [It could cut Ceph's own](bugs/suite-fails-now-and-then.md#a-cut-by-port-alone-cuts-others-too). Its checks and limits are the same, and the deletion still succeeds only if the reader is cut off |
+
+## With the recorder's judges for 0.7.0
+
+The recorder is no part of `make test`. [Its journal](promise-checks.md#the-recorders-own-faults) has the reasons. Nobody else has read these changes.
+
+| Change | Why |
+|---|---|
+| Its remount no longer asks for `noatime`, and the trial of P259 keeps its file open | Each defeated its own check. The checks are the same |
+| The trial of P272 has `disk_outage = 901` refused, in place of 601 | The limit is now 900 |
+| **Looser:** a machine may lose its power in a new era | A machine in use is no longer spared |
+| A failed sync is put down to `dead-mapper-fails-others-sync` if the dead node had any page of a file that it had open with `O_RDWR` | It is still a violation, under that bug's name |
+| It has more workloads and faults, so a seed draws another run than before | |

@@ -6,7 +6,7 @@ about = "by an outside recorder"
 # Checks of the numbered promises
 
 [An outside recorder](../tests/promise-check/README.md) checks [the numbered promises](../tests/promise-check/promises.md). It was first written without sight of the code, and kept outside the project until after 0.5.0.
-Each run starts a cluster of 3 to 9 nodes, loads it for 25 s while parts of it fail, and judges what every client sent and got back. With its trials, it can judge 141 of the 286 promises.
+Each run starts a cluster of 3 to 9 nodes, loads it for 25 s while parts of it fail, and judges what every client sent and got back. With its trials, it can judge 154 of the 319 promises.
 Known bugs are not excused. *Kept* means only that these runs did not show otherwise, and the [known issues](../docs/known-issues.md) break several promises that are kept here.
 
 | Commit | Runs | Clean | Faults | Calls | Broken | Kept | Not checked |
@@ -34,9 +34,59 @@ Known bugs are not excused. *Kept* means only that these runs did not show other
 | 0.5.0, with an agent | 82 | 69 | 329 | 5.2 million | 12 | 97 | 177 |
 | 64a21240 | 120 | 79 | 1,488 | 6.5 million | 12 | 129 | 145 |
 | ed48f36f | 126 | 92 | 659 | 4.4 million | 17 | 122 | 145 |
+| 48a6c50f | 115 | 86 | 358 | 4.9 million | 22 | 130 | 167 |
 
 The rows do not compare directly, since they have different shares of runs that were aimed at one kind of call or fault. They give the recorder's own counts, and nothing else.
 Since 4bf0b25, 30 *extra checks* from outside have tried most of the promises that it cannot judge, each on a cluster of its own. Promises are judged by their first wording, and no later note excuses anything.
+
+## At 48a6c50f, with this release's features
+
+A model that had written none of the product listed [33 more promises](../tests/promise-check/promises.md#release-070), and [those that are weaker](../tests/promise-check/promises.md#weaker-than-in-release-060) than in 0.6.0. It taught the recorder 13 of the new ones.
+The runs had a quick build and four cores, with up to five clusters at once, and the machine's load average was 50 to 380. Later ones had the fixes so far. They include the 29 trials, and one run of 96 nodes.
+No run showed conflicting modes, a loss of what was synced, seen or closed, damaged data or an old disk that was believed, an exceeded quota, a panic or an unclean `fsck`.
+Every violation without a bug's name was read. Of those with one, only samples were.
+
+The recorder's table had 22 promises broken. Five were its own fault, which leaves **17 broken, 135 kept and 167 not judged**.
+The broken are P3, P4, P13, P14, P17, P19, P30, P37, P46, P49, P51, P63, P121, P262, P275, P276 and P400. P3, P276 and P400 were broken only by bugs that are now fixed. P372 was too, in a first run that is not counted here.
+
+| Bug | Promises that it broke | Runs | A seed |
+|---|---|---|---|
+| **New, fixed:** [`quota get` leaves out a silent node](bugs/quota-get-misses-silent-node.md) | P372 | 1 | |
+| **New, fixed:** [`SEEK_END` counts an append that is under way](bugs/seek-end-wakes-to-told-size.md) | P3, P37, P276 | 1 | 202 |
+| **New, fixed:** [a position is wrong as a log turns hot](bugs/position-wrong-as-log-turns-hot.md) | P19, P400 | 1 | 402 |
+| Since fixed: [a position counts a failed append](bugs/position-counts-failed-append.md). It took no outage, only one node's death | P19, P400 | 1 | 7022 |
+| **New, open:** [`sendfile`s pass a log's pages round for minutes](bugs/sendfiles-pass-pages-round.md) | P4, P13, P121; and P17, P49 and P51, by the fault that happened to come | 1 | 9601, on 96 nodes |
+| [A survivor's sync fails though nothing was lost](bugs/dead-mapper-fails-others-sync.md) | P17, P19; and P14, P46 and P63 before the judge knew one case | 6 | 323 |
+| [A ring's write gives `EAGAIN`](bugs/racing-ring-write-is-in-doubt.md) | P19, P37 | 12 | 7002 |
+| [A punch gives `EBUSY`](bugs/punch-beside-faults-gives-ebusy.md) | P19, P37, P275 | 4 | 7015 |
+| [A free lock on a directory is refused](locks-on-directories.md) | P30 | 2 | 308 |
+| [A kill for stores that survived](bugs/surviving-stores-kill-mapper.md) | P19, P46, P262 | 1 | 106 |
+| [A handle gives `ENOMEM` as its daemon dies](bugs/dead-mount-makes-handle-stale.md) | P37, P49 | 1 | 7021 |
+
+**A healthy node's `msync`** gave `EIO` four times, each after another node's failure. Three were reports of a possible loss, which the manual allows. In the fourth the frozen node had stored nothing, but had a page while it had the file open with `O_RDWR`.
+Every painter of the main job has such pages, so that is the likely cause of [the two that were not traced](what-one-failure-costs.md). Their records were not at hand.
+
+**The 96 nodes** say little. On four cores they met one fault, and then the new hang.
+
+Seven more runs with all three fixes were clean. They were aimed at logs, quotas and flags.
+
+### The recorder's own faults
+
+| It said | Why | Change |
+|---|---|---|
+| No time of access was set (P67) | Its remount, which makes the kernel drop its inodes, asked for `noatime` | It no longer does |
+| A change was not lost (P259) | The trial closed the file, which now commits | It keeps the file open |
+| Healthy nodes were fenced (P73, P384) | Nodes that refuse an old disk give up | They are that fault's victims |
+| Healthy machines lost their power (P73) | A new era fences all, and a machine in use is no longer spared | It is excused, and listed as weaker. The manual did not say so, and now does |
+| A quota differs from `du` (P372) | A tiny file shows one sector, and is free. I first suspected lent blocks | It rounds down |
+| An `open` gave `ENOENT` (P37) | A crash had undone an unsynced create | The read-back makes it again |
+
+### Whether the new judges can fail
+
+`selftest-features` doctors a real record in 16 ways, and each was caught in 3 to 6 of 6 tries, or in 3 of 3. It also rigs four runs: commands that lie, soft mounts under the name of hard ones, a farm that has lost every note of its disk, and closes that are never made.
+The last two were not caught at first. One seed drew a store that cannot go back. And under load some other call commits before a crash, so only `sudden` can judge a `close`. Each was then caught in a run by itself.
+
+Not judged: users' quotas, stores to mappings past a quota or under the flag, a SAN or Ceph that goes back, rot on Ceph, signals on a hard mount, the watchdog and the gateways.
 
 ## At ed48f36f
 
