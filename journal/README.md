@@ -812,6 +812,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A ring's read into private memory is refused](bugs/private-ring-read-is-refused.md)
 - [A user could lock a folder of `/proc`, and the daemon waited for it](bugs/proc-read-stops-daemon.md)
 - [The proof on one machine can miss a reader](bugs/proof-misses-a-reader.md)
+- [Pruning a snapshot killed the programs that had a lock in it](bugs/pruning-kills-readers-with-locks.md)
 - [On a published file, a `flock` and a description's lock are one lock](bugs/published-flock-drops-description-lock.md)
 - [A short page that lowered the kernel's size unseen](bugs/punch-beside-shrink.md)
 - [A punch that starts or ends within a page can wipe a store that another thread makes during the call](bugs/punch-edge-is-not-atomic.md)
@@ -892,6 +893,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A ring's `writev` of many short segments could be split](bugs/ring-writev-is-split.md)
 - [One rotten sector fails reads of its sound neighbours](bugs/rot-fails-sound-neighbours.md)
 - [Rot in a journal's last record lost fsynced changes silently](bugs/rot-in-last-record.md)
+- [The schedule could prune its newest snapshot, and two servers all of them](bugs/rotation-can-prune-the-newest.md)
 - [A rotten inode is taken for a deleted one](bugs/rotten-inode-looks-deleted.md)
 - [One rotten record kept a crashed node's locks until a repair](bugs/rotten-journal-holds-locks.md)
 - [A rotten sector cannot be written again by itself](bugs/rotten-sector-cannot-be-rewritten.md)
