@@ -36,7 +36,19 @@ Before the fix:
 | On Ceph: both releases' commands, two kills, a node going back | 950,740 | No wrong answer and no error. The main job missed tasks, since four cores carry 11 a second and it offered 60. It now runs flat out |
 | Half upgraded, with eight random faults | 584,248 | No wrong data. Nine syncs gave [a known false alarm](bugs/dead-mapper-fails-others-sync.md). One node worked 6.4 s after its cut, in place of 5, since the agent rebooted it |
 
-After the fix, `manual` was clean, with 466,493 calls, of which the longest took 0.32 s.
+After the fix, with quick builds:
+
+| Build | Order | Recorded calls | Longest, s | Outcome |
+|---|---|---|---|---|
+| 89826fdd with the fix | `manual`, twice | 734,585 | 0.69 | Clean |
+| | `manual`, on Ceph | 224,726 | 1.88 | Clean |
+| | `back` | 289,278 | 0.31 | Clean |
+| | `straggler` | 167,819 | 3.96 | Clean |
+| | `kills` | 436,601 | 5.69 | No wrong answer. One `status` of 0.6.0 reached nobody in time |
+| | `reverse` | 1,121,839 | 1.59 | No wrong answer. So did one `status` and one `top` of 0.6.0 |
+| 3fd1a46f | `manual` | 329,015 | 0.38 | Clean |
+
+`kills` and `reverse` ran together on the four cores, at a load of 400. Those commands missed even etcd, so the cause is probably starvation. The runs were not repeated.
 
 ## By reading
 
