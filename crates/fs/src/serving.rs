@@ -70,10 +70,10 @@ pub(crate) fn start_serving(reaper: &Rc<Reaper>) {
                     return Bytes::new();
                 }
                 (Some(reaper), Ok(news @ (Message::Shrunk(inode) | Message::TakenBack(inode)))) => {
-                    if let (Message::Shrunk(_), Some(state)) =
-                        (news, reaper.locks.inodes.get(inode))
-                    {
-                        state.note_shrink();
+                    match (news, reaper.locks.inodes.get(inode)) {
+                        (Message::Shrunk(_), Some(state)) => state.note_shrink(),
+                        (_, Some(state)) => state.note_taken_back(),
+                        (_, None) => {}
                     }
                     reaper.locks.upper.review_size(inode).await;
                     return encode(&reaper.locks.upper.is_watching(inode));

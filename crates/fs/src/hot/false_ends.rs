@@ -7,7 +7,7 @@
 //! **An append lands away from such a size only if it overlaps another change of the file's size.**
 //!
 //! That is another append, a shrink, or the last change of a node that has died, which is under way
-//! until its recovery. Positions are not promised then. Any other such append fails, and writes nothing.
+//! until this kernel has the size that its recovery left. Positions are not promised then. Any other such append fails, and writes nothing.
 //!
 //! The sender keeps the rule, since its kernel's size outlasts every host and every tenure.
 
@@ -27,6 +27,8 @@ use crate::interface::{Error, InodeId, Result, WriteAt};
 /// For how long an append looks for a change that overlaps it. Looks are counted, not timed, since a
 /// stall that holds one up holds those changes up too.
 const LOOKS: u32 = 50;
+/// Until it knows of a failure, the cause may be a truncate whose notice is held up by a bad link.
+const LOOKS_FOR_A_CAUSE: u32 = 750;
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
@@ -34,6 +36,8 @@ struct Doubts {
     /// Since the file was opened here, or last shrank. It stays when it is taken back, since an append
     /// may have begun with it.
     greatest_told: Cell<u64>,
+    /// Whether a size has been taken back since the last one was told.
+    is_taken_back: Cell<bool>,
     shrinks: Cell<u64>,
     /// If this node's last append was abandoned, the time from which no host will take it.
     abandoned_until: Cell<Option<Instant>>,
@@ -42,7 +46,13 @@ struct Doubts {
 impl InodeState {
     /// Call before the kernel is given the size.
     pub(crate) fn note_told(&self, size: u64) {
-        self.notes.get::<Doubts>().greatest_told.update(|greatest| greatest.max(size));
+        let doubts = self.notes.get::<Doubts>();
+        doubts.greatest_told.update(|greatest| greatest.max(size));
+        doubts.is_taken_back.set(false);
+    }
+
+    pub(crate) fn note_taken_back(&self) {
+        self.notes.find::<Doubts>().inspect(|it| it.is_taken_back.set(true));
     }
 
     /// For a node that will hear of no more shrinks.
@@ -59,7 +69,8 @@ impl InodeState {
         self.notes.find::<Doubts>().inspect(|it| it.abandoned_until.set(None));
     }
 
-    /// The shrink does not return before the kernel has the true size.
+    /// For a truncate, or a recovery, which may have dropped a dead node's last appends. Either is
+    /// followed by a review of the kernel's size, and no append is refused for coming before that.
     pub(crate) fn note_shrink(&self) {
         self.forget_told();
         self.notes.find::<Doubts>().inspect(|it| it.shrinks.update(|count| count + 1));
@@ -75,9 +86,13 @@ impl Sizes {
         self.locks.inodes.get(inode)?.notes.find()
     }
 
-    /// Changes whenever the file may have lost bytes that it had, or was about to have.
-    fn undoings(&self, inode: InodeId) -> u64 {
-        self.recoveries.get() + self.doubts(inode).map_or(0, |it| it.shrinks.get())
+    fn shrinks(&self, inode: InodeId) -> u64 {
+        self.doubts(inode).map_or(0, |it| it.shrinks.get())
+    }
+
+    fn knows_of_a_failure(&self, inode: InodeId) -> bool {
+        self.doubts(inode)
+            .is_some_and(|it| it.is_taken_back.get() || it.abandoned_until.get().is_some())
     }
 
     fn is_a_recovery_due(&self) -> bool {
@@ -100,18 +115,23 @@ impl Hosts {
             None if self.sizes.may_have_been_told(inode, offset) => WriteAt::EndFrom(offset),
             None => WriteAt::End,
         };
-        let undoings = self.sizes.undoings(inode);
+        let shrinks = self.sizes.shrinks(inode);
         loop {
             match write(at).await {
                 Err(Error::Misplaced) if at != WriteAt::End => {}
-                outcome => return outcome,
+                Ok(placed) => {
+                    let is_astray = matches!(at, WriteAt::ExactEnd(end) if placed != end);
+                    assert!(!is_astray, "an append for {offset} only has landed at {placed}");
+                    return Ok(placed);
+                }
+                failure => return failure,
             }
             // Its landing must not pass for an overlap.
             if let Some(until) = abandoned_until {
                 Deadline::current().limit(sleep_until(until)).await.or(Err(Error::FalseEnd))?;
             }
             let is_met = |size| size == offset || size > offset && abandoned_until.is_none();
-            if !Box::pin(self.finds_an_overlap(inode, is_met, undoings)).await? {
+            if !Box::pin(self.finds_an_overlap(inode, is_met, shrinks)).await? {
                 tracing::warn!(inode = inode.0, "refused an append that followed a failed write");
                 // The caller's next try must begin at the true end.
                 self.locks.upper.review_size(inode).await;
@@ -126,12 +146,13 @@ impl Hosts {
         self: &Rc<Self>,
         inode: InodeId,
         is_met: impl Fn(u64) -> bool,
-        undoings: u64,
+        shrinks: u64,
     ) -> Result<bool> {
         let describe = async || self.describe(&*self.locks.lock(inode, Mode::Shared).await?).await;
-        let is_undone = || self.sizes.undoings(inode) != undoings || self.sizes.is_a_recovery_due();
+        let is_undone = || self.sizes.shrinks(inode) != shrinks || self.sizes.is_a_recovery_due();
         let mut first = None;
-        for _ in 0..LOOKS {
+        let goes_on = |&look: &u32| look < LOOKS || !self.sizes.knows_of_a_failure(inode);
+        for _ in (0..LOOKS_FOR_A_CAUSE).take_while(goes_on) {
             if is_undone() {
                 return Ok(true);
             }

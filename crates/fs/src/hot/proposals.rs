@@ -102,7 +102,7 @@ impl Hosts {
             return Ok(());
         }
         // The end of the deferral makes those that have closed the file forget the size too.
-        drop(self.locks.lock_exactly(inode, Mode::Shared).await?);
+        self.locks.lock_exactly(inode, Mode::Shared).await?.note_taken_back();
         let mut others = watchers.members();
         others.retain(|&it| it != self.node.member.incarnation());
         self.locks.upper.review_size(inode).await;

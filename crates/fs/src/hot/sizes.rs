@@ -191,8 +191,6 @@ pub(crate) struct Sizes {
     pub(crate) node: Rc<Node>,
     pub(crate) locks: Rc<Locks>,
     pub(crate) peers: Rc<Peers>,
-    /// How many recoveries this node has heard of. See [`super::false_ends`].
-    pub(super) recoveries: Cell<u64>,
     /// The sizes that this node has proposed in vain, and has yet to take back.
     pub(super) taking_back: Queue,
 }
@@ -200,13 +198,7 @@ pub(crate) struct Sizes {
 impl Sizes {
     pub(crate) fn new(peers: Rc<Peers>) -> Rc<Self> {
         let (node, locks) = (Rc::clone(&peers.node), Rc::clone(&peers.locks));
-        Rc::new(Self {
-            node,
-            locks,
-            peers,
-            recoveries: Cell::new(0),
-            taking_back: Queue::default(),
-        })
+        Rc::new(Self { node, locks, peers, taking_back: Queue::default() })
     }
 
     /// An earlier release takes each size that a host tells it for a durable one.
@@ -387,15 +379,16 @@ impl Sizes {
         let reviews = Tasks::default();
         loop {
             self.node.member.next_recovery().await;
-            self.recoveries.update(|count| count + 1);
             let mut files = Vec::new();
             for state in self.locks.inodes.all() {
+                state.note_shrink();
                 if matches!(state.mode(), Mode::Shared | Mode::Exclusive) {
                     continue;
                 }
                 if self.locks.upper.is_watching(state.id) {
                     files.push(state.id);
-                } else if let Some(deferred) = state.deferred() {
+                }
+                if let Some(deferred) = state.deferred() {
                     deferred.last_seen.doubt(deferred.last_seen.expected_size());
                 }
             }

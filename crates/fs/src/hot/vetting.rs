@@ -11,7 +11,7 @@ use super::claims::Delivery;
 use super::data::HOSTED_READ_BYTES_MAX;
 use super::loans;
 use super::work::Reply;
-use super::{Answer, Work};
+use super::{Answer, End, Work};
 use crate::interface::{Attributes, Error, InodeId, PAGE_BYTES, Result};
 use crate::peers::messages::Message;
 use crate::peers::shared_cache::is_within_a_chunk;
@@ -209,6 +209,10 @@ impl Work {
                 data.len() <= *length as usize
             }
             (
+                Self::Append { end: End::At(end), .. },
+                Answer::Offset(offset) | Answer::EarlyOffset(offset, _),
+            ) if offset != end => false,
+            (
                 Self::Append { data, .. },
                 Answer::Offset(offset) | Answer::EarlyOffset(offset, _),
             ) => *offset <= SIZE_MAX - data.len() as u64,
@@ -238,7 +242,7 @@ mod tests {
             let answer = Answer::EarlyOffset(0, postcard::from_bytes(&tail).unwrap());
             let append = Work::Append {
                 data: "a".into(),
-                end: crate::hot::End::Anywhere,
+                end: End::Anywhere,
                 drop_privileges: false,
                 serial: None,
             };

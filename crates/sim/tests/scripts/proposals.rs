@@ -11,7 +11,7 @@ use glockworks_sim::files::races::{Actor, Stage};
 use glockworks_sim::files::{Simulation, Upper};
 use glockworks_sim::kernel::{Answer, Call, Temper};
 use glockworks_sim::world::{self, Detail, world};
-use libc::{O_APPEND, O_CREAT, O_RDONLY, O_WRONLY};
+use libc::{O_APPEND, O_CREAT, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
 use nix::errno::Errno;
 
 use crate::followers::{open, pause, play};
@@ -248,6 +248,64 @@ fn an_append_that_overlaps_a_dead_nodes_does_not_fail() {
         assert_eq!(log.writers[told].position(), log.end);
         assert_eq!(log.read(starved, Call::Send(end)).await, Answer::Number(end));
         log.close(&[starved, told]).await;
+    });
+}
+
+/// The survivor's kernel still has the dead node's size. In half of the seeds it opens the log anew.
+#[test]
+fn an_append_just_after_a_dead_nodes_recovery_does_not_fail() {
+    play(64, async |stage, seed| {
+        let Some(log) = Log::hot(stage).await else { return };
+        let ([host, other, starved], end) = (log.nodes, log.end);
+        let (sender, told) = if seed % 2 == 0 { (host, other) } else { (other, host) };
+        let member = stage.mount(told).life.member().unwrap();
+        let append = async {
+            let writer = &log.writers[told];
+            assert_eq!(writer.kernels_size(), end + WORD, "it was not told");
+            if seed / 4 % 2 == 0 {
+                member.next_recovery().await;
+            } else {
+                for actor in [writer, &log.readers[told]] {
+                    stage.call(actor, Call::Close).await.unwrap();
+                }
+                for (actor, flags) in
+                    [(writer, O_WRONLY | O_APPEND), (&log.readers[told], O_RDONLY)]
+                {
+                    stage.call(actor, Call::Open("/log".into(), flags, 0)).await.unwrap();
+                }
+            }
+            stage.call(writer, Call::Write(0, end)).await.unwrap();
+        };
+        log.die_appending(sender, append).await;
+        assert_eq!(log.read(starved, Call::Send(end)).await, Answer::Number(end));
+        log.close(&[starved, told]).await;
+    });
+}
+
+#[test]
+fn an_append_does_not_fail_while_the_notice_of_a_truncate_is_held_up() {
+    play(8, async |stage, _| {
+        let farm = &stage.simulation.farm;
+        let writer = open(stage, 0, O_CREAT | O_WRONLY | O_APPEND, Temper::PROMPT).await;
+        let appender = open(stage, 1, O_RDWR | O_APPEND, Temper::PROMPT).await;
+        stage.call(&writer, Call::Write(0, 0)).await.unwrap();
+        stage.call(&writer, Call::Close).await.unwrap();
+        let [one, other] = [Host::Node(0), Host::Node(1)];
+        let routes = [(one.address(), other.address()), (other.address(), one.address())];
+        let truncate = async {
+            routes.iter().for_each(|&route| farm.links.cut(route));
+            let truncater = open(stage, 0, O_WRONLY | O_TRUNC, Temper::PROMPT).await;
+            routes.iter().for_each(|&route| farm.links.mend(route));
+            stage.call(&truncater, Call::Close).await.unwrap();
+        };
+        let append = async {
+            world().sleep(MOMENT).await;
+            assert_eq!(appender.kernels_size(), WORD, "the notice has come");
+            stage.call(&appender, Call::Write(0, 0)).await.unwrap();
+        };
+        farm.episode(vec![], true, join(truncate, append)).await;
+        assert_eq!(stage.call(&appender, Call::SeekEnd).await, Ok(Answer::Number(WORD)));
+        stage.call(&appender, Call::Close).await.unwrap();
     });
 }
 

@@ -10,7 +10,7 @@ use crate::access::{Credentials, Rights};
 use crate::calls::checks::check_stored;
 use crate::interface::{DueOpen, Error, InodeId, LossTally, Opened, Result};
 use crate::node::lock_of;
-use crate::setback::Attempt;
+use crate::setback::{Attempt, Setback};
 use crate::volume::View;
 use crate::volume::attributes::{now, require_mutable};
 use crate::volume::opens::is_open_due;
@@ -87,6 +87,10 @@ impl Data {
             Some(losses) => losses,
             None => Box::pin(self.hosts.count_under_lock(&held)).await?,
         };
+        // A recovery has come meanwhile, and its review could end before the kernel is given this size.
+        if held.deferred().is_some_and(|it| it.last_seen.is_in_doubt()) {
+            return Err(Setback::Changed);
+        }
         held.opens.update(|opens| opens + 1);
         if held.is_deferred() && self.locks.upper.is_watching(inode) {
             held.note_told(size);
