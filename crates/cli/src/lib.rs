@@ -19,6 +19,7 @@ mod orders;
 mod ownership;
 mod progress;
 mod quota;
+mod remove;
 mod repair;
 mod revoke;
 mod roles;
@@ -64,6 +65,8 @@ enum Command {
     Fsck(volume::FsckArguments),
     /// Add up what folders and users have, by age and last use, or list files, straight from the disk
     Scan(scan::Arguments),
+    /// Take whole folders away at once, and free their room in the background
+    Remove(remove::Arguments),
     /// Check files' data against their checksums while the farm works, and add those that are missing
     #[command(after_long_help = scrub::HELP)]
     Scrub(scrub::Arguments),
@@ -80,7 +83,7 @@ enum Command {
     /// Limit what a directory tree or a user may store, and show how much they have
     #[command(subcommand)]
     Quota(quota::Quota),
-    /// Take, list, mount and delete snapshots of the volume
+    /// Take, list, mount and delete snapshots of the volume, or keep a schedule of them
     #[command(subcommand)]
     Snapshot(snapshot::Snapshot),
     /// Make an earlier release's volume, and its records in etcd, fit for this release
@@ -138,7 +141,7 @@ pub fn main() -> ExitCode {
         Err(error) if error.is::<AlreadyReported>() => ExitCode::FAILURE,
         Err(error) if error.is::<inspect::NeedsAttention>() => ExitCode::from(3),
         Err(error) => {
-            logging::say(&format!("glockworks: {}", one_line(&error)));
+            complain(&error);
             ExitCode::FAILURE
         }
     };
@@ -159,6 +162,7 @@ fn run(command: &Command) -> Result<()> {
         Command::Drain(arguments) => orders::drain(arguments),
         Command::Fsck(arguments) => volume::fsck(arguments),
         Command::Scan(arguments) => scan::run(arguments),
+        Command::Remove(arguments) => remove::run(arguments),
         Command::Scrub(arguments) => scrub::run(arguments),
         Command::Init(arguments) => init::run(arguments),
         Command::Certify(arguments) => certify::run(arguments),
@@ -183,6 +187,10 @@ fn run(command: &Command) -> Result<()> {
         Command::Completions(arguments) => manual::completions(arguments),
         Command::Manual(arguments) => manual::pages(arguments),
     }
+}
+
+fn complain(error: &anyhow::Error) {
+    logging::say(&format!("glockworks: {}", one_line(error)));
 }
 
 /// The error and its causes, leaving out those that it has already quoted.
