@@ -1605,3 +1605,6 @@ This is a model's reading, at 1673dd32. It had written none of these changes, an
 | Change | Why |
 |---|---|
 | `a_snapshot_stays_as_it_was…` names the connections that it cuts by both ends, and not by their ports | [It could cut Ceph's own](bugs/suite-fails-now-and-then.md#a-cut-by-port-alone-cuts-others-too). Its checks and limits are the same, and the deletion still succeeds only if the reader is cut off |
+
+A model that had not written this change read it, and ran nothing. **It is as strict as before.** Every assertion and limit is the same, and the new rule drops the same packets of the test's own connections, and no others.
+A cut that missed the reader could not pass: the reader would answer, and `delete_unread` would refuse with "in use", as the test checks a few lines earlier.

@@ -33,7 +33,7 @@ Only the last was built.
 | Refuse every append that would land short | A truncate would fail the appends that race it. So would a node's death on a busy log, whose groups it makes fail |
 | [Move the position](racing-append-position-is-wrong.md#stopping-the-caller-again) after just those appends | It gives no error, but does nothing under a debugger or for a ring, and a paused daemon can leave the caller stopped |
 | A truncate first tells its watchers the old size | It needs no wait to tell a shrink from a failure. But each truncate of an open file pays a round trip under its lock, and a busy log needs the wait anyway |
-| **The sender refuses, unless it finds an overlap** | A refusal takes a second. If a shrink's notice takes longer than that, an append that raced it is refused too |
+| **The sender refuses, unless it finds an overlap** | A refusal takes a second. A shrink's notice [can take longer](append-beside-late-truncate-fails.md) |
 
 **My wrong guess** was that a failed append could only make the kernel's size too great. With just that half of the rule, the script still showed a wrong position in 2 of 10 runs: 1,026 for a line that ended at 4,848.
 As the outage ended, thousands of tries had been failed just after they were sent, and hundreds of those landed during the one that succeeded.
@@ -41,7 +41,10 @@ As the outage ended, thousands of tries had been failed just after they were sen
 ## What stays a race
 
 A node that dies while it appends never returns from that call, which is under way until its recovery. So an append that waits meanwhile can have a wrong position, as in 0.6.0 when a writer's last appends were lost.
-To refuse it would make one node's death fail another's calls. A sender cannot tell whose append its size was for, so any node's recovery counts.
+To refuse it would make one node's death fail another's calls. A sender cannot tell whose append its size was for, so any node's recovery counts, [until this kernel has the size that it left](append-after-death-fails.md).
+An independent check [agrees that this is a limit](racing-append-position-is-wrong.md#beside-a-nodes-death).
+
+A node's first append after one that it has abandoned is held to the kernel's offset, however much later it comes. So it is refused too if it loses a race on a log that then stays quiet. That was found by reading, and the manual says so.
 
 ## The tests
 

@@ -2,7 +2,7 @@
 status = "limit"
 class = "wrong-data"
 issue = "**The file position is wrong after an append** that overlaps another node's change of the size, or a failed node's recovery. An unlock from `SEEK_CUR` then gives `ENOLCK` and frees nothing, even after a seek, unless it is from the start and names all that its owner holds. Hold a lock, or do not rely on the position."
-races = ["racing-append-position-is-wrong", "unlock-at-wrong-position-is-refused"]
+races = ["racing-append-position-is-wrong", "unlock-at-wrong-position-is-refused", "position-counts-dead-nodes-append"]
 +++
 
 # The file position is wrong after appends that race
@@ -88,6 +88,26 @@ That doubles each open, and needs Linux 6.9, while older kernels are supported.
 | Hold the position's mutex from a copy of the descriptor, until it is right | A caller with several threads has that mutex during its write, and can take it again ahead of a waiter |
 | Hold the inode's lock in the kernel while the turn is elsewhere | No request says that an appender is waiting |
 
+## Beside a node's death
+
+A model that had not written the change checked whether this belongs to the limit. **It does, and it is not new.** A node was killed while it appended to ten logs, and three survivors then appended to each in turn.
+
+| Wrong positions | 0.6.0: the first survivor | The second | Now: the first | The second |
+|---|---|---|---|---|
+| The dead node was the only writer | 25 of 30 | 17 of 30 | NOW1 | NOW2 |
+| A hot log with readers | 5 of 120 | 0 of 120 | NOW3 | NOW4 |
+| A hot log without | 4 of 120 | 0 of 120 | NOW5 | NOW6 |
+
+The third survivor's was always right. So was the first's, in 60 of 60 on logs with one writer, if it began 0.15 s or more after the kill. A node that loses power takes longer to recover.
+
+- **The kernel cannot be given the true size first.** It fixes the position before any request, and nobody knows the size until the dead node's journal is replayed.
+- **No order of commit and telling helps**, since a node can die between them. 0.6.0 committed a hot log first, and its positions fell short. Now readers are told first, and theirs go over. Unsynced appends are lost in both.
+- **The write cannot be restarted**, [as above](#what-was-tried).
+- **Refusing it was built**, by mistake. [It failed a survivor's call](append-after-death-fails.md) in 30 of 30, and one node's death must not do that.
+
+That is no proof that nothing could work. If each telling carried the bytes, and went to every appender before every append, the first survivor could finish or drop the dead node's append to suit its own kernel.
+That is a call to each node that has the log open, for each line, and it was not built. So this part of the limit rests on the two fixes that were: refusing, and stopping the caller.
+
 ## The verdict
 
 A limit. No cure is complete on the kernels that are supported. Of the two that were built, one hangs programs beside a paused node, and the other refuses to open a file. By reading, GFS2 and NFS give wrong positions too, and CephFS does not.
@@ -97,3 +117,4 @@ A limit. No cure is complete on the kernels that are supported. Of the two that 
 [`racing-append-position-is-wrong`](../../tests/bugs/wrong/racing-append-position-is-wrong.py) is expected to fail.
 So is [`unlock-at-wrong-position-is-refused`](../../tests/bugs/wrong/unlock-at-wrong-position-is-refused.py): an unlock from that position gives `ENOLCK`, and frees nothing. [Letting it through](unlock-after-append-frees-wrong-bytes.md) was tried, and was worse.
 Moving its range by the append's error is left to try, but would be wrong after a seek to that very position.
+[`position-counts-dead-nodes-append`](../../tests/bugs/wrong/position-counts-dead-nodes-append.py) shows the case of a death.
