@@ -1608,3 +1608,20 @@ This is a model's reading, at 1673dd32. It had written none of these changes, an
 
 A model that had not written this change read it, and ran nothing. **It is as strict as before.** Every assertion and limit is the same, and the new rule drops the same packets of the test's own connections, and no others.
 A cut that missed the reader could not pass: the reader would answer, and `delete_unread` would refuse with "in use", as the test checks a few lines earlier.
+## With the check of scheduled snapshots
+
+| Test | Change |
+|---|---|
+| `an_artist_gets_a_file_back…` | Stricter. The forgotten reader has a lock, which must keep out another, and must not get it killed |
+| `new-mount-refuses-first-user` | Its one snapshot gets a hold of 10 s, as in other scripts, since a busy machine's copy can outlast 2 s. That is only its setting up. The 20 races are the same |
+## With the recorder's judges for 0.7.0
+
+The recorder is no part of `make test`. [Its journal](promise-checks.md#the-recorders-own-faults) has the reasons. Nobody else has read these changes.
+
+| Change | Why |
+|---|---|
+| Its remount no longer asks for `noatime`, and the trial of P259 keeps its file open | Each defeated its own check. The checks are the same |
+| The trial of P272 has `disk_outage = 901` refused, in place of 601 | The limit is now 900 |
+| **Looser:** a machine may lose its power in a new era | A machine in use is no longer spared |
+| A failed sync is put down to `dead-mapper-fails-others-sync` if the dead node had any page of a file that it had open with `O_RDWR` | It is still a violation, under that bug's name |
+| It has more workloads and faults, so a seed draws another run than before | |
