@@ -28,5 +28,6 @@ Such an append's position [is wrong, as in 0.6.0](racing-append-position-is-wron
 
 ## The tests
 
-[`append-after-death-fails`](../../tests/bugs/answers/append-after-death-fails.py) showed it in three runs of three. In the simulator, `proposals::an_append_just_after_a_dead_nodes_recovery_does_not_fail` failed without the fix.
+[`append-after-death-fails`](../../tests/bugs/answers/append-after-death-fails.py) showed it in three runs of three, and then in none of ten. Nor did 1,200 such appends give an error, or 320 in a farm with two nodes of 0.6.0.
+In the simulator, `proposals::an_append_just_after_a_dead_nodes_recovery_does_not_fail` failed without the fix.
 The open's case was found by reading. That story opens the log during the outage, but was not seen to fail without that part alone.

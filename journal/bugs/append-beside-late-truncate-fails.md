@@ -25,5 +25,5 @@ Neither was built.
 
 ## The tests
 
-[`append-beside-late-truncate-fails`](../../tests/bugs/answers/append-beside-late-truncate-fails.py) showed it in three runs of three. It did not show with the link cut one way and the log open on the truncating node.
+[`append-beside-late-truncate-fails`](../../tests/bugs/answers/append-beside-late-truncate-fails.py) showed it in three runs of three, and then in none of ten. It did not show with the link cut one way and the log open on the truncating node.
 The simulator has the same story, `proposals::an_append_does_not_fail_while_the_notice_of_a_truncate_is_held_up`, which was run only with the fix.

@@ -94,10 +94,11 @@ A model that had not written the change checked whether this belongs to the limi
 
 | Wrong positions | 0.6.0: the first survivor | The second | Now: the first | The second |
 |---|---|---|---|---|
-| The dead node was the only writer | 25 of 30 | 17 of 30 | NOW1 | NOW2 |
-| A hot log with readers | 5 of 120 | 0 of 120 | NOW3 | NOW4 |
-| A hot log without | 4 of 120 | 0 of 120 | NOW5 | NOW6 |
+| The dead node was the only writer | 25 of 30 | 17 of 30 | 10 of 60 | 1 of 60 |
+| A hot log with readers | 5 of 120 | 0 of 120 | 0 of 120 | 0 of 120 |
+| A hot log without | 4 of 120 | 0 of 120 | 0 of 120 | 0 of 120 |
 
+The machine was crowded, and its load changed, so the table shows only that both are wrong at times. Just before [the last fix](append-after-death-fails.md), 3 of the first survivor's 120 were wrong on the hot log with readers, and nothing has cured that.
 The third survivor's was always right. So was the first's, in 60 of 60 on logs with one writer, if it began 0.15 s or more after the kill. A node that loses power takes longer to recover.
 
 - **The kernel cannot be given the true size first.** It fixes the position before any request, and nobody knows the size until the dead node's journal is replayed.
