@@ -3,17 +3,16 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use glockworks_cluster::{Deferral, Kind, LockError, Mode, Wait};
+use glockworks_cluster::{Deferral, Mode};
 use glockworks_format::{FileType, Inode, inline};
 use glockworks_runtime::random;
 
 use super::borders::Borders;
 use super::{Names, links};
 use crate::access::{Credentials, ListKind};
-use crate::coherence::{Held, InodeState, LockSet};
+use crate::coherence::{InodeState, LockSet};
 use crate::hot::{Claimed, Wanted, Work};
 use crate::interface::{Attributes, Entry, Error, InodeId, NewInode};
-use crate::node::{lock_of, patient};
 use crate::setback::{Attempt, Setback};
 use crate::volume::attributes::{attributes_of, is_directory, now, require_sure, touch};
 use crate::volume::claimed::NameChange;
@@ -133,17 +132,8 @@ impl Names {
         let inode = self.node.next_inode().await?;
         // Nobody else knows of this lock, so it is outside the order.
         let held = self.locks.lock_exactly(inode, Mode::Exclusive).await?;
-        let directory = match self.node.member.cached_mode(lock_of(Kind::Inode, parent)) {
-            Mode::Unlocked | Mode::Shared if open && std::env::var_os("CURE").is_some() => {
-                Box::pin(self.lock_unless_beaten(caller, parent, name)).await?
-            }
-            _ => Some(self.locks.lock(parent, Mode::Exclusive).await?),
-        };
+        let directory = self.locks.lock(parent, Mode::Exclusive).await?;
         held.only_here.set(true);
-        let Some(directory) = directory else {
-            self.node.return_unused_inode(inode);
-            return Err(Error::Exists.into());
-        };
         let new = &match judge(self, caller, &directory, new).await? {
             Ok(new) => new,
             Err(refusal) => {
@@ -170,37 +160,6 @@ impl Names {
         self.calls.commit_for(caller).await?;
         held.opens.update(|opens| opens + u32::from(open));
         Ok(self.locks.cacheable_name(&directory, self.locks.cacheable(&held, attributes)))
-    }
-
-    /// Locks a directory for a create, unless another node has made the name first. To take the lock
-    /// from the winner would count as a second writer, and turn the directory hot for every walk.
-    async fn lock_unless_beaten(
-        self: &Rc<Self>,
-        caller: &Credentials,
-        parent: InodeId,
-        name: &[u8],
-    ) -> Attempt<Option<Held>> {
-        let (member, lock) = (&self.node.member, lock_of(Kind::Inode, parent));
-        if member.cached_mode(lock) == Mode::Shared && !member.is_called_back(lock) {
-            let mut request = patient(Mode::Exclusive).with_deferral(Deferral::Accept);
-            if let Wait::Until(deadline) = request.wait {
-                request.wait = Wait::ToOust(deadline);
-            }
-            match self.locks.acquire_inode(parent, request).await {
-                Err(LockError::WouldBlock { .. }) => {}
-                outcome => return Ok(Some(outcome?)),
-            }
-        }
-        let directory = self.locks.lock(parent, Mode::Shared).await?;
-        if directory.is_deferred() {
-            return Ok(Some(directory));
-        }
-        self.calls.check(caller, &directory, Credentials::may_search).await?;
-        if self.find(&directory, name).await?.is_some() {
-            return Ok(None);
-        }
-        drop(directory);
-        Ok(Some(self.locks.lock(parent, Mode::Exclusive).await?))
     }
 
     /// The file is an orphan from the start, so it is freed at its last close, or after a crash.
