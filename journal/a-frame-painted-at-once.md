@@ -80,5 +80,27 @@ Trace one tile's faults in a crowd first. Then try a fault that is one call to t
 In 6 of 16 runs, the search for shaders took 13 to 44 ms on average in place of 2 to 7, and the shorter runs had 20 to 45 more kernel requests for each task. It passed after 3 or 4 s.
 `bench render` lets its workers make the farm's log, in the folder above all else. With that log made beforehand, as the outside load has it, this happened in none of 23 runs.
 
-So the race probably turns the folder [hot](bounce-against-defer.md), or has nodes lose it, and then the kernel caches none of its names. That was not traced.
-Cooling an inode after 1,024 calls with no rival, without the usual 2 s (c9141c93), did not prevent it: one of its two runs had it. Calls to hosts hardly rose there, so the host may see too few of the walks.
+**It takes only four nodes to see.** Each walks through the folder 50 times in a round of 1.2 s. These are the requests of all four kernels in each round, on real mounts, and a second run was much the same.
+
+| | Before | Round 1 | 2 | 3 | 7 | Calls to hosts in each later round |
+|---|---|---|---|---|---|---|
+| One node makes the log | 27 | 160 | 30 | 18 | 6 | 0 |
+| Four race to make it | 18 | 450 | 454 | 450 | 450 | 3 |
+
+So losing the folder once costs little. The race turns it [hot](bounce-against-defer.md), as the calls to its host show. The steps are from reading the code:
+
+1. Each racer's lookup finds nothing, so each sends a create.
+2. `Names::create` takes the folder's exclusive lock before it looks for the name. The master counts each such handoff as a write, so the first loser is a second writer, though it changes nothing.
+3. No kernel may cache a hot folder's names or mode, so each walk asks its daemon.
+4. The daemon [knows the name](../crates/fs/src/hot/known.rs) and the folder's outline, and asks nobody. But only the host can end the deferral, after 64 calls with no rival. At 3 calls a round, that would take 25 s.
+
+The last step is why cooling after 1,024 calls, without the usual 2 s (c9141c93), did not help: it counted what walks do not cause.
+
+| Cure | Verdict |
+|---|---|
+| Look for the name under the shared lock first | Not enough, by reading. The racers have just done that, and queue for the exclusive lock together |
+| Queue only until another node gets the lock (`Wait::ToOust`), and then look under the shared one | Written, in 4263ce23, behind `CURE=1`. It compiles, but **has never run,** and nor have that commit's stories for the simulator. It needs no new message. But a folder with many real writers would turn hot a round later, in the second that sets the job's p99, so it must be timed |
+| Let walks that a daemon answers count towards cooling | Not built. It would also serve a folder that had two real writers once, but would still leave 2 s of slow walks |
+
+Both gaps are open bugs, each with a script that counts: [the walks](bugs/race-to-create-slows-walks.md), and [the tiles](bugs/crowded-tiles-fight-for-pages.md).
+The tiles too need only four nodes: 64 of them took 191 lock requests in turn, and 5,041 when painted sixteen at once.

@@ -52,7 +52,6 @@ mod slow_disks;
 mod spares;
 mod stage;
 mod stalls;
-mod stampedes;
 mod stores;
 mod sums;
 mod tails;
