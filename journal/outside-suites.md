@@ -15,6 +15,31 @@ functions were replaced: `mkfs` makes a volume, the check is `fsck`, and both it
 `kill -9` of the node and of a store that loses unflushed writes. That let 64 crash tests run and pass. In them the suite's `syncfs`
 became an `fsync` of every file, since the mount did not yet [hear of `syncfs`](hearing-of-syncfs.md).
 
+## At 48a6c50f
+
+No regression was found. The rig was written again as at ed48f36f, and used the `quick` build. Three to five tests ran at a time on three cores, with the machine's load at 50 to 130.
+`sync` became a `syncfs` of the test's two mounts, and a write to `drop_caches` went to a plain file. No volume was under 1 GiB, so the tests that fill a small one are slow.
+
+pjdfstest passed its 8,798 checks through one of three nodes, four scripts at a time, and `fsck` was clean.
+
+| xfstests | Count | At ed48f36f | Which |
+|---|---|---|---|
+| Passed | 265 | 264 | 61 are crash tests |
+| Failed | 12 | 11 | The same 11, and 424 |
+| Ran out of time | 10 | 12 | 027, 069, 074, 077, 089, 127, 208, 311 and 320 in 150 s, and 204 in 330 s |
+| Passed without dropping caches | 12 | 5 | 086, 106, 391, 426, 467, 477, 552, 557, 640, 756, 777 and 795 |
+| Skipped themselves | 31 | 54 | |
+| Left out, by a search of their text | 469 | 452 | 407 for features, 49 for devices, and 13 for the machine's settings |
+| Not run, for lack of time | 16 | 17 | 363, 371, 416, 438, 449, 476, 520, 521, 522, 551, 615, 616, 619, 705, 707 and 747. The long runs of fsx are among these |
+
+**424 is the one new failure.** It skips itself unless `chattr` can set some flag. Now that `+i` works, it asks `statx` for that, which [does not show it](../docs/semantics.md#freezing-a-published-version).
+
+040, 041, 100 and 273 ran out of their 150 s, and then passed in 33 to 148 s with fewer tests beside them. 204 had also run out of time at c03de01.
+035 and 417 first failed by the rig's fault, and five skipped themselves because its users could not log in. They count by their second run.
+
+**Again at 36bfd698**, after the fixes of failed appends, with the load at up to 320. pjdfstest passed. In 17 minutes of xfstests, quickest first, 266 passed, with those that could not drop caches, and the same 12 failed.
+274 and 310 ran out of time, and 35 were not reached. Those two then passed, each by itself.
+
 ## At ed48f36f
 
 An independent tester wrote the rig again as at f5e8b610, with one master and one node for each volume, and the stores in memory. The kernel's settings were read-only, and tests that drop its caches were left out.

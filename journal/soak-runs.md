@@ -8,7 +8,24 @@ topic = "proof"
 
 The `quick` build ran on three cores, which other tests used too, from fresh seeds.
 
-`audit races` ran 2,710 races in 10 minutes, and **one failed**: a punch gave `EBUSY` beside a `copy_file_range` from that page on the same node (seed 1224400605).
+No run lost synced data, read old data or left an unclean volume.
+
+| What | Commit | Minutes | Runs | Faults | Failed |
+|---|---|---|---|---|---|
+| `audit soak`, with 3 or 4 nodes | 48a6c50f | 11 | 3 | 34 | **1** |
+| The same | 89826fdd | 8 | 2 | 27 | **1** |
+| `audit races` | 48a6c50f | 10 | 2,710 | 0 | **1** |
+| The same | 36bfd698 | 5 | 1,033 | 0 | 0 |
+
+That is less than the half hour of soak that was wanted, and no cluster had 8 nodes.
+
+**The first soak's failure** (`any`, seed 2126684944, 4 nodes, `defer`) came with an overload that was our own mistake: four more clusters of 8 nodes were started on the same cores.
+The audit's own probe took 3 s to wake and 25 s to sync, and the farm fell from 3,000 calls a second to under 100, until half a minute after the fault had healed.
+A node that was 80 ms late was fenced twice, seven calls of its mappers took 62 to 65 s, and one fault on another node took 36 s. Those calls were not traced. One repeat of the seed without those clusters passed, and others waited 3.7 s for that fault.
+
+**The second** (`any`, seed 1450030635, 4 nodes, `bounce`) is [the hung daemon's late proof](bugs/hung-daemon-delays-proof.md) again. The proof came 0.2 s after the threads ran again, and others waited 12 s.
+
+**In the failed race** a punch gave `EBUSY` beside a `copy_file_range` from that page on the same node (seed 1224400605).
 That is [a known bug](bugs/punch-beside-faults-gives-ebusy.md), of which the judge excuses only the faults. It is no regression: 0.6.0 failed 21 of 40 repeats of that seed.
 
 ## At ed48f36f
