@@ -1600,6 +1600,16 @@ This is a model's reading, at 1673dd32. It had written none of these changes, an
 |---|---|
 | `quotas::a_tree_counts_towards_those_around_it_and_no_name_crosses_its_border` | A top's rename across a border must now give `NotPermitted`, in place of `CrossesTrees`, which [made `mv` copy it](bugs/mv-ends-a-quota.md). Files and links are judged as before |
 | `df_and_status_show_a_quota…` | Stricter. It also requires that `mv` of a top fails |
+
+A model that had written neither change read both. The first is as strict: it still requires one exact refusal, and the new story requires `CrossesTrees` for a plain folder. The second only adds a check. 0.6.0 has no quotas, so none of its renames can get the new error.
+
+## With removals that are stopped at an event
+
+| Test | Change |
+|---|---|
+| `removals::a_folder_that_is_moved_out…`, `another_node_finishes…` | They had to signal the worker before it had deleted 20,000 files. Now it is traced from its fork, and stopped just after its first deletion, so 2,000 files do. The rescued folder must keep exactly all the others, where one more could go before. The second also gives the record to root, and puts an immutable file beside it |
+| All three, in `outwait_workers` | It first waits until no removal runs or waits, since a worker that has just been started has no command line to be found by |
+| `removals::a_tree_goes_from_a_full_quota…` | Also requires that a root without capabilities is refused |
 ## With a cut by both ends
 
 | Change | Why |

@@ -44,6 +44,7 @@ It has one thread, and keeps to the listing's order, so that the node takes its 
 
 A record's owner says whose removal it is. The rest is the user's to forge, so groups count only if the user still has them, and the path is opened as the user.
 A record holds its own inode's number, or a file that root had copied could be passed off as root's order.
+It also has the set-user-ID bit, because [an owner can change](bugs/removal-gains-roots-rights.md).
 
 At first a waiting removal was found again only by its path. Then `remove show/cache show` would have left the first record failed for good. So it has its parent's file handle too, which root turns into a path before it becomes the user.
 
@@ -51,4 +52,4 @@ At first a waiting removal was found again only by its path. Then `remove show/c
 
 - Nothing limits the number of workers, and one tree has only one.
 - Progress is in names. A tree's bytes are known only if it has a quota.
-- A caller's sandbox or dropped capabilities bind its own worker, but not one that root resumes.
+- A caller's sandbox or own mounts bind its own worker, but not one that root resumes.

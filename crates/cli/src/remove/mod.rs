@@ -75,6 +75,7 @@ fn for_each<T>(
 }
 
 fn remove(paths: &[PathBuf]) -> Result<()> {
+    worker::require_resumable_rights()?;
     let mut volumes = Vec::new();
     let outcome = for_each(paths, |path| {
         let volume = hide(path).with_context(|| format!("cannot remove {}", path.display()))?;

@@ -24,6 +24,8 @@ use super::volume::{Handle, Volume, open_beneath};
 const FOLDER: &str = ".removals";
 const PROGRESS: &str = "user.progress";
 const PRIVATE: u32 = 0o600;
+/// Any `chown` clears this bit, so a file that has it was not given to its owner by somebody else.
+const SIGNED: u32 = libc::S_ISUID | PRIVATE;
 const RECORD_BYTES_MAX: u64 = 1 << 20;
 
 /// It never changes.
@@ -131,8 +133,8 @@ impl Records {
         let fill = || {
             // Nobody else tries for the lock of an empty file.
             fcntl(&record.file, FcntlArg::F_OFD_SETLKW(&whole_file(libc::F_WRLCK)))?;
-            record.file.set_permissions(fs::Permissions::from_mode(PRIVATE))?;
             (&record.file).write_all(&serde_json::to_vec(&record.order)?)?;
+            record.file.set_permissions(fs::Permissions::from_mode(SIGNED))?;
             record.file.sync_all().and_then(|()| record.folder.sync_all())
         };
         fill().inspect_err(|_| drop(record.discard()))?;
@@ -149,19 +151,21 @@ impl Records {
 
     /// Anybody may have put anything in the folder. What is no record is passed over.
     pub fn get(&self, name: &OsStr) -> Result<Option<Record>> {
-        let is_private_file = |mode| mode == libc::S_IFREG | PRIVATE;
+        let is_signed_file = |mode| mode == libc::S_IFREG | SIGNED;
         let open = || {
             let seen = rustix::fs::statat(&self.0, name, AtFlags::SYMLINK_NOFOLLOW)?;
             let open = || open_beneath(&self.0, name.as_ref(), OFlags::RDWR | OFlags::NONBLOCK);
-            is_private_file(seen.st_mode).then(open).transpose()
+            is_signed_file(seen.st_mode).then(open).transpose()
         };
         let file = match open() {
             Ok(Some(file)) => file,
             Ok(None) | Err(Errno::NOENT | Errno::STALE | Errno::ACCESS) => return Ok(None),
+            // It has a lease, or is immutable.
+            Err(Errno::AGAIN | Errno::PERM) => return Ok(None),
             Err(error) => return Err(error).context("cannot read the list of removals"),
         };
         let (seen, mut text) = (file.metadata()?, Vec::new());
-        if !is_private_file(seen.mode()) || seen.nlink() != 1 {
+        if !is_signed_file(seen.mode()) || seen.nlink() != 1 {
             return Ok(None);
         }
         (&file).take(RECORD_BYTES_MAX).read_to_end(&mut text)?;

@@ -22,6 +22,19 @@ const NOTE_EVERY: Duration = Duration::from_secs(1);
 /// A further pass finds what was made or moved meanwhile, and tries each failure again.
 const PASSES: usize = 3;
 
+/// `CAP_DAC_OVERRIDE` and `CAP_FOWNER`, with which root can delete anybody's files.
+const ROOTS_RIGHTS: u64 = 1 << 1 | 1 << 3;
+
+/// Whoever resumes root's removal has all of root's rights, so whoever asks must have them too.
+pub fn require_resumable_rights() -> Result<()> {
+    let held = procfs::process::Process::myself()?.status()?.capeff;
+    ensure!(
+        !geteuid().is_root() || held & ROOTS_RIGHTS == ROOTS_RIGHTS,
+        "root needs CAP_DAC_OVERRIDE and CAP_FOWNER for this; use rm -rf, or ask as another user"
+    );
+    Ok(())
+}
+
 fn command_to_resume(volume: &Volume) -> Command {
     let mut command = Command::new("/proc/self/exe");
     command.arg0("glockworks").args(["remove", "--resume"]).arg(&volume.mount_point);

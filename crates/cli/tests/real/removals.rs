@@ -4,16 +4,18 @@ use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use nix::sys::ptrace::{self, Options};
 use nix::sys::signal::{Signal, kill};
+use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
 
 use crate::farm::{Farm, Job, eventually, glockworks, is_running, seconds, shell};
 
 /// Every machine knows this user. The program's own folder may be closed to it.
-const AS_NOBODY: &str = r#"exec 3<"$GLOCKWORKS"; setpriv --reuid 65534 --regid 65534"#;
-/// Far more than can be deleted between a command's end and a signal to its worker.
-const MANY: usize = 20_000;
+const AS_NOBODY: &str = r#"exec 3<"$GLOCKWORKS"; exec setpriv --reuid 65534 --regid 65534"#;
+/// More than one read of a folder returns.
+const MANY: usize = 2_000;
 
 fn run(farm: &Farm, node: usize, script: &str) -> Job {
     Job::start(shell(script).current_dir(farm.on(node, "")))
@@ -39,6 +41,9 @@ fn workers(farm: &Farm, node: usize) -> Vec<i32> {
 }
 
 fn outwait_workers(farm: &Farm, node: usize) {
+    // A worker that has only just been started has no command line yet.
+    let is_settled = || removals(farm, node).iter().all(|it| it["state"] == "failed");
+    eventually("no removal is left to do", seconds(240), is_settled);
     eventually("the workers end", seconds(240), || workers(farm, node).is_empty());
 }
 
@@ -47,25 +52,47 @@ fn fill(folder: &Path) {
     (0..MANY).for_each(|number| drop(File::create(folder.join(number.to_string())).unwrap()));
 }
 
-/// Stops the worker once it has begun on the files in `inside`, and returns it and the hidden tree.
-fn interrupt(farm: &Farm, parent: &str, inside: &str) -> (Pid, PathBuf) {
-    let hidden = names(&farm.on(0, parent)).into_iter().find(|it| it.starts_with(".removing-"));
-    let hidden = Path::new(parent).join(hidden.expect("the tree is hidden, and not yet gone"));
-    let folder = farm.on(0, "").join(&hidden).join(inside);
-    let is_inside = |&pid: &i32| {
-        let files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
-        files.filter_map(|it| fs::read_link(it.path()).ok()).any(|it| it == folder)
-    };
-    let mut worker = None;
-    eventually("the worker is in the folder", seconds(60), || {
-        worker = workers(farm, 0).into_iter().find(is_inside);
-        worker.is_some()
-    });
-    let worker = Pid::from_raw(worker.unwrap());
+/// Waits until a traced process stops for something other than a signal. True if it has forked.
+fn outwait_step(pid: Pid, go_on: fn(Pid, Option<Signal>) -> nix::Result<()>) -> bool {
+    loop {
+        match waitpid(pid, Some(WaitPidFlag::__WALL)).unwrap() {
+            WaitStatus::Stopped(_, signal) => go_on(pid, Some(signal)).unwrap(),
+            WaitStatus::PtraceEvent(_, _, event) => return event != libc::PTRACE_EVENT_STOP,
+            WaitStatus::PtraceSyscall(_) => return false,
+            end => panic!("it ended too soon: {end:?}"),
+        }
+    }
+}
+
+/// Runs a script that ends by `exec` of a removal, whose worker is taken one call at a time, and
+/// stopped after its first deletion in `folder`.
+fn interrupt(farm: &Farm, script: &str, folder: &str) -> Pid {
+    let folder = File::open(farm.on(0, folder)).unwrap();
+    let changed = || folder.metadata().unwrap().modified().unwrap();
+    let (filled, traced) = (changed(), farm.path("traced"));
+    let job = run(farm, 0, &format!("until [ -e {traced:?} ]; do :; done; {script}"));
+    let command = Pid::from_raw(job.pid() as i32);
+    let forks = Options::PTRACE_O_TRACEFORK | Options::PTRACE_O_TRACEVFORK;
+    ptrace::seize(command, forks | Options::PTRACE_O_TRACESYSGOOD).unwrap();
+    File::create(traced).unwrap();
+    assert!(outwait_step(command, ptrace::cont));
+    let worker = Pid::from_raw(ptrace::getevent(command).unwrap() as i32);
+    ptrace::detach(command, None).unwrap();
+    while !outwait_step(worker, ptrace::syscall) && changed() == filled {
+        ptrace::syscall(worker, None).unwrap();
+    }
+    // First, since a parent's end would hang up on a stopped worker.
+    job.succeeds();
     kill(worker, Signal::SIGSTOP).unwrap();
+    ptrace::detach(worker, None).unwrap();
     let state = || procfs::process::Process::new(worker.as_raw()).unwrap().stat().unwrap().state;
     eventually("the worker stops", seconds(60), || state() == 'T');
-    (worker, hidden)
+    worker
+}
+
+fn hidden_in(farm: &Farm, parent: &str) -> PathBuf {
+    let hidden = names(&farm.on(0, parent)).into_iter().find(|it| it.starts_with(".removing-"));
+    Path::new(parent).join(hidden.expect("the tree is hidden, and not yet gone"))
 }
 
 #[test]
@@ -93,6 +120,9 @@ fn a_tree_goes_from_a_full_quota_and_what_is_linked_open_mounted_or_frozen_stays
         let output = run(&farm, 0, &format!("$GLOCKWORKS remove {words}")).fails();
         assert!(output.contains(advice), "{words}: {output}");
     }
+    let weakened = "setpriv --bounding-set=-all --inh-caps=-all /proc/self/fd/3 remove show/keep";
+    let output = run(&farm, 0, &format!("exec 3<\"$GLOCKWORKS\"; {weakened}")).fails();
+    assert!(output.contains("CAP_FOWNER"), "{output}");
     assert_eq!(names(&farm.on(0, "")), ["show"]);
 
     let open = File::open(farm.on(1, "show/old/a/b/open")).unwrap();
@@ -123,28 +153,26 @@ fn a_tree_goes_from_a_full_quota_and_what_is_linked_open_mounted_or_frozen_stays
 }
 
 #[test]
-// needs: kind=busy cores=2 seconds=30
+// needs: kind=busy cores=2 seconds=10
 fn a_folder_that_is_moved_out_from_under_the_worker_keeps_what_it_has() {
     let farm = Farm::start("--nodes 2 --size 4G");
     fill(&farm.on(0, "old/shot/frames"));
-    run(&farm, 0, "$GLOCKWORKS remove old").succeeds();
-    let (worker, hidden) = interrupt(&farm, "", "shot/frames");
+    let worker = interrupt(&farm, "exec $GLOCKWORKS remove old", "old/shot/frames");
+    let hidden = hidden_in(&farm, "");
     assert_eq!(removals(&farm, 1)[0]["state"], "running");
     run(&farm, 1, "$GLOCKWORKS remove --resume .").succeeds();
     fs::rename(farm.on(1, "").join(hidden).join("shot"), farm.on(1, "rescued")).unwrap();
-    let rescued = names(&farm.on(1, "rescued/frames")).len();
-    assert!(rescued > 1, "the worker was stopped too late");
+    assert_eq!(names(&farm.on(1, "rescued/frames")).len(), MANY - 1);
     kill(worker, Signal::SIGCONT).unwrap();
     outwait_workers(&farm, 0);
-    // It may have been stopped between a check and its deletion.
-    assert!(names(&farm.on(1, "rescued/frames")).len() >= rescued - 1);
+    assert_eq!(names(&farm.on(1, "rescued/frames")).len(), MANY - 1);
     assert_eq!(names(&farm.on(1, "")), [".removals", "rescued"]);
     assert!(removals(&farm, 1).is_empty());
     farm.stop_and_check();
 }
 
 #[test]
-// needs: kind=busy cores=2 seconds=40
+// needs: kind=busy cores=2 seconds=25
 fn another_node_finishes_a_dead_ones_removal_with_only_the_rights_of_who_asked() {
     let farm = Farm::start("--nodes 2 --size 4G");
     fs::set_permissions(farm.path(""), fs::Permissions::from_mode(0o755)).unwrap();
@@ -155,17 +183,21 @@ fn another_node_finishes_a_dead_ones_removal_with_only_the_rights_of_who_asked()
     let ask = format!("{AS_NOBODY} --clear-groups /proc/self/fd/3 remove home/old");
     assert!(run(&farm, 0, &ask).fails().contains("install -d -m 1777"));
     run(&farm, 0, "install -d -m 1777 .removals").succeeds();
-    run(&farm, 0, &ask).succeeds();
-    let (worker, hidden) = interrupt(&farm, "home", "frames");
+    let worker = interrupt(&farm, &ask, "home/old/frames");
+    let hidden = hidden_in(&farm, "home");
     farm.kill("node-0");
     eventually("the worker ends with its lock", seconds(60), || !is_running(worker.as_raw()));
     assert!(!farm.on(1, "home/old").exists());
     eventually("the removal waits", seconds(60), || removals(&farm, 1)[0]["state"] == "waiting");
 
-    // The user claims another group, and root's copy of the record must not lend it root's rights.
+    // The user claims another group, and neither root's copy of the record nor a `chown` of it may
+    // lend it root's rights.
     let forge = r#"set -e; record=$(echo .removals/*); name=${record#*/}
         text=$(sed 's/"groups":\[65534/&,4321/' $record); grep -q 4321 <<<$text; echo "$text" >$record
-        cp $record .removals/copy; chmod 600 .removals/copy; mkfifo .removals/pipe
+        cp $record .removals/copy; chmod 4600 .removals/copy; mkfifo .removals/pipe
+        install -m 4600 /dev/null .removals/frozen; chattr +i .removals/frozen
+        chown 0 $record; $GLOCKWORKS remove --resume .; test -e home/.removing-$name/roots/file
+        chown 65534 $record; chmod 4600 $record
         mv home/.removing-$name home/.removing-copy; mv $record home/record
         $GLOCKWORKS remove --resume .; test -e home/.removing-copy/roots/file
         mv home/.removing-copy home/.removing-$name; mv home/record $record"#;
