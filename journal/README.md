@@ -338,6 +338,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A queued call that is woken over 32 times can outlast 30 s](bugs/queued-call-looks-young.md)
 - [A brief firewall that resets TCP and stops UDP gets a healthy node fenced](bugs/rejecting-firewall-fences-node.md)
 - [A very fast scan can take a node past its memory budget, and a rebuild a master](bugs/scan-exceeds-memory-budget.md)
+- [`sendfile`s pass a hot log's pages round for minutes](bugs/sendfiles-pass-pages-round.md)
 - [One bad sector can make the right disk look old, past 224 slots](bugs/shared-ledger-copy-goes-back.md)
 - [A copy between two contended pages may never end if a page takes 0.5 s to come](bugs/slow-copy-between-pages-never-ends.md)
 - [A slow link to the store jams the farm](bugs/slow-link-to-store-jams-farm.md)
@@ -806,6 +807,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A program that polled a lock file freed a daemon that had lost the lock](bugs/polled-lock-frees-daemon.md)
 - [A ring that also polls loses a pinned store](bugs/polling-ring-loses-pinned-store.md)
 - [An append's position counted a failed append](bugs/position-counts-failed-append.md)
+- [A lone append's position was wrong just after its log had turned hot](bugs/position-wrong-as-log-turns-hot.md)
 - [After a power cut, machines that are still booting can be switched off](bugs/power-cut-is-forgotten.md)
 - [A ring's read into private memory is refused](bugs/private-ring-read-is-refused.md)
 - [A user could lock a folder of `/proc`, and the daemon waited for it](bugs/proc-read-stops-daemon.md)
@@ -823,6 +825,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A punch zeroes a store that follows an `mprotect`](bugs/punch-zeroes-store-after-mprotect.md)
 - [A punch zeroed a store that followed an `mremap`](bugs/punch-zeroes-store-after-mremap.md)
 - [A purge chooses symbolic links that are in use](bugs/purge-chooses-links-in-use.md)
+- [`quota get` leaves out what a silent node has synced](bugs/quota-get-misses-silent-node.md)
 - [`msync` gives `EIO` in races with no fault](bugs/races-fail-msync.md)
 - [Silent nodes kept dead masters in office](bugs/rack-loss-stops-farm.md)
 - [A read after a punch gave the old bytes](bugs/read-ahead-outlives-punch.md)
@@ -902,6 +905,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Searches of the machine's threads waited for the table of mounts](bugs/searches-wait-for-mount-table.md)
 - [A second mount spared a machine the fence agent](bugs/second-mount-spares-fence-agent.md)
 - [`SEEK_END` could count a failed append](bugs/seek-end-counts-failed-appends.md)
+- [`SEEK_END` on a log with one writer counted an append that had not happened](bugs/seek-end-wakes-to-told-size.md)
 - [The job of a script that locks itself goes on beside the lock's next holder](bugs/self-locking-script-outlives-lock.md)
 - [Whoever can read or flood the sentry's datagrams can hasten or delay a fencing](bugs/sentry-secret-in-clear.md)
 - [A server's key cannot be revoked without stopping the farm](bugs/server-key-cannot-be-revoked.md)
