@@ -1616,6 +1616,12 @@ A model that had written neither change read both. The first is as strict: it st
 |---|---|
 | `a_snapshot_stays_as_it_was…` names the connections that it cuts by both ends, and not by their ports | [It could cut Ceph's own](bugs/suite-fails-now-and-then.md#a-cut-by-port-alone-cuts-others-too). Its checks and limits are the same, and the deletion still succeeds only if the reader is cut off |
 
+## With the check of scheduled snapshots
+
+| Test | Change |
+|---|---|
+| `an_artist_gets_a_file_back…` | Stricter. The forgotten reader has a lock, which must keep out another, and must not get it killed |
+| `new-mount-refuses-first-user` | Its one snapshot gets a hold of 10 s, as in other scripts, since a busy machine's copy can outlast 2 s. That is only its setting up. The 20 races are the same |
 ## With the recorder's judges for 0.7.0
 
 The recorder is no part of `make test`. [Its journal](promise-checks.md#the-recorders-own-faults) has the reasons. Nobody else has read these changes.
