@@ -851,6 +851,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [After a racing append, an unlock from the file's position can free the wrong bytes](bugs/relative-unlock-is-believed.md)
 - [After a read-only remount, `syncfs` and `umount` hid a loss](bugs/remount-hides-loss.md)
 - [A snapshot that is remounted `rw` takes writes, and loses them](bugs/remounted-snapshot-loses-writes.md)
+- [A removal that is resumed can gain root's rights](bugs/removal-gains-roots-rights.md)
 - [An NFSv3 handle of a replaced file never went stale](bugs/removed-files-handle-takes-writes.md)
 - [A rename waited for a truncate that had landed](bugs/rename-beside-truncate-stalls.md)
 - [A rename gave `EINVAL` just after another node had moved a directory](bugs/rename-gives-einval.md)
