@@ -338,6 +338,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A queued call that is woken over 32 times can outlast 30 s](bugs/queued-call-looks-young.md)
 - [A brief firewall that resets TCP and stops UDP gets a healthy node fenced](bugs/rejecting-firewall-fences-node.md)
 - [A very fast scan can take a node past its memory budget, and a rebuild a master](bugs/scan-exceeds-memory-budget.md)
+- [`sendfile`s pass a hot log's pages round for minutes](bugs/sendfiles-pass-pages-round.md)
 - [One bad sector can make the right disk look old, past 224 slots](bugs/shared-ledger-copy-goes-back.md)
 - [A copy between two contended pages may never end if a page takes 0.5 s to come](bugs/slow-copy-between-pages-never-ends.md)
 - [A slow link to the store jams the farm](bugs/slow-link-to-store-jams-farm.md)
@@ -806,10 +807,12 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A program that polled a lock file freed a daemon that had lost the lock](bugs/polled-lock-frees-daemon.md)
 - [A ring that also polls loses a pinned store](bugs/polling-ring-loses-pinned-store.md)
 - [An append's position counted a failed append](bugs/position-counts-failed-append.md)
+- [A lone append's position was wrong just after its log had turned hot](bugs/position-wrong-as-log-turns-hot.md)
 - [After a power cut, machines that are still booting can be switched off](bugs/power-cut-is-forgotten.md)
 - [A ring's read into private memory is refused](bugs/private-ring-read-is-refused.md)
 - [A user could lock a folder of `/proc`, and the daemon waited for it](bugs/proc-read-stops-daemon.md)
 - [The proof on one machine can miss a reader](bugs/proof-misses-a-reader.md)
+- [Pruning a snapshot killed the programs that had a lock in it](bugs/pruning-kills-readers-with-locks.md)
 - [On a published file, a `flock` and a description's lock are one lock](bugs/published-flock-drops-description-lock.md)
 - [A short page that lowered the kernel's size unseen](bugs/punch-beside-shrink.md)
 - [A punch that starts or ends within a page can wipe a store that another thread makes during the call](bugs/punch-edge-is-not-atomic.md)
@@ -823,6 +826,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A punch zeroes a store that follows an `mprotect`](bugs/punch-zeroes-store-after-mprotect.md)
 - [A punch zeroed a store that followed an `mremap`](bugs/punch-zeroes-store-after-mremap.md)
 - [A purge chooses symbolic links that are in use](bugs/purge-chooses-links-in-use.md)
+- [`quota get` leaves out what a silent node has synced](bugs/quota-get-misses-silent-node.md)
 - [`msync` gives `EIO` in races with no fault](bugs/races-fail-msync.md)
 - [Silent nodes kept dead masters in office](bugs/rack-loss-stops-farm.md)
 - [A read after a punch gave the old bytes](bugs/read-ahead-outlives-punch.md)
@@ -847,6 +851,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [After a racing append, an unlock from the file's position can free the wrong bytes](bugs/relative-unlock-is-believed.md)
 - [After a read-only remount, `syncfs` and `umount` hid a loss](bugs/remount-hides-loss.md)
 - [A snapshot that is remounted `rw` takes writes, and loses them](bugs/remounted-snapshot-loses-writes.md)
+- [A removal that is resumed can gain root's rights](bugs/removal-gains-roots-rights.md)
 - [An NFSv3 handle of a replaced file never went stale](bugs/removed-files-handle-takes-writes.md)
 - [A rename waited for a truncate that had landed](bugs/rename-beside-truncate-stalls.md)
 - [A rename gave `EINVAL` just after another node had moved a directory](bugs/rename-gives-einval.md)
@@ -889,6 +894,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A ring's `writev` of many short segments could be split](bugs/ring-writev-is-split.md)
 - [One rotten sector fails reads of its sound neighbours](bugs/rot-fails-sound-neighbours.md)
 - [Rot in a journal's last record lost fsynced changes silently](bugs/rot-in-last-record.md)
+- [The schedule could prune its newest snapshot, and two servers all of them](bugs/rotation-can-prune-the-newest.md)
 - [A rotten inode is taken for a deleted one](bugs/rotten-inode-looks-deleted.md)
 - [One rotten record kept a crashed node's locks until a repair](bugs/rotten-journal-holds-locks.md)
 - [A rotten sector cannot be written again by itself](bugs/rotten-sector-cannot-be-rewritten.md)
@@ -902,6 +908,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Searches of the machine's threads waited for the table of mounts](bugs/searches-wait-for-mount-table.md)
 - [A second mount spared a machine the fence agent](bugs/second-mount-spares-fence-agent.md)
 - [`SEEK_END` could count a failed append](bugs/seek-end-counts-failed-appends.md)
+- [`SEEK_END` on a log with one writer counted an append that had not happened](bugs/seek-end-wakes-to-told-size.md)
 - [The job of a script that locks itself goes on beside the lock's next holder](bugs/self-locking-script-outlives-lock.md)
 - [Whoever can read or flood the sentry's datagrams can hasten or delay a fencing](bugs/sentry-secret-in-clear.md)
 - [A server's key cannot be revoked without stopping the farm](bugs/server-key-cannot-be-revoked.md)

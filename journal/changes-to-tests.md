@@ -1600,8 +1600,36 @@ This is a model's reading, at 1673dd32. It had written none of these changes, an
 |---|---|
 | `quotas::a_tree_counts_towards_those_around_it_and_no_name_crosses_its_border` | A top's rename across a border must now give `NotPermitted`, in place of `CrossesTrees`, which [made `mv` copy it](bugs/mv-ends-a-quota.md). Files and links are judged as before |
 | `df_and_status_show_a_quota…` | Stricter. It also requires that `mv` of a top fails |
+
+A model that had written neither change read both. The first is as strict: it still requires one exact refusal, and the new story requires `CrossesTrees` for a plain folder. The second only adds a check. 0.6.0 has no quotas, so none of its renames can get the new error.
+
+## With removals that are stopped at an event
+
+| Test | Change |
+|---|---|
+| `removals::a_folder_that_is_moved_out…`, `another_node_finishes…` | They had to signal the worker before it had deleted 20,000 files. Now it is traced from its fork, and stopped just after its first deletion, so 2,000 files do. The rescued folder must keep exactly all the others, where one more could go before. The second also gives the record to root, and puts an immutable file beside it |
+| All three, in `outwait_workers` | It first waits until no removal runs or waits, since a worker that has just been started has no command line to be found by |
+| `removals::a_tree_goes_from_a_full_quota…` | Also requires that a root without capabilities is refused |
 ## With a cut by both ends
 
 | Change | Why |
 |---|---|
 | `a_snapshot_stays_as_it_was…` names the connections that it cuts by both ends, and not by their ports | [It could cut Ceph's own](bugs/suite-fails-now-and-then.md#a-cut-by-port-alone-cuts-others-too). Its checks and limits are the same, and the deletion still succeeds only if the reader is cut off |
+
+## With the check of scheduled snapshots
+
+| Test | Change |
+|---|---|
+| `an_artist_gets_a_file_back…` | Stricter. The forgotten reader has a lock, which must keep out another, and must not get it killed |
+| `new-mount-refuses-first-user` | Its one snapshot gets a hold of 10 s, as in other scripts, since a busy machine's copy can outlast 2 s. That is only its setting up. The 20 races are the same |
+## With the recorder's judges for 0.7.0
+
+The recorder is no part of `make test`. [Its journal](promise-checks.md#the-recorders-own-faults) has the reasons. Nobody else has read these changes.
+
+| Change | Why |
+|---|---|
+| Its remount no longer asks for `noatime`, and the trial of P259 keeps its file open | Each defeated its own check. The checks are the same |
+| The trial of P272 has `disk_outage = 901` refused, in place of 601 | The limit is now 900 |
+| **Looser:** a machine may lose its power in a new era | A machine in use is no longer spared |
+| A failed sync is put down to `dead-mapper-fails-others-sync` if the dead node had any page of a file that it had open with `O_RDWR` | It is still a violation, under that bug's name |
+| It has more workloads and faults, so a seed draws another run than before | |
