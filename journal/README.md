@@ -309,6 +309,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 **Hangs, crashes and healthy nodes that are fenced**
 - [A node stops if its supervisor dies while it has no lease](bugs/busy-supervisor-is-not-replaced.md)
 - [A saturated farm of 96 nodes went on giving `EIO` after a fault had ended](bugs/crowded-farm-stays-jammed.md)
+- [Tiles that are painted at once fight for pages](bugs/crowded-tiles-fight-for-pages.md)
 - [Calls give `EIO`](bugs/dead-master-stays-without-etcd.md)
 - [etcd cannot use an address that moves with its role](bugs/etcd-refuses-second-address.md)
 - [A node can stand still, and be fenced](bugs/event-loop-waits-for-starved-program.md)
@@ -336,6 +337,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A poor link slows the farm, and nobody is fenced](bugs/poor-links-are-not-graded.md)
 - [A mutex that inherits priority wakes no waiter on another node](bugs/priority-mutex-stays-on-its-node.md)
 - [A queued call that is woken over 32 times can outlast 30 s](bugs/queued-call-looks-young.md)
+- [A race to create one file slows every walk through its directory](bugs/race-to-create-slows-walks.md)
 - [A brief firewall that resets TCP and stops UDP gets a healthy node fenced](bugs/rejecting-firewall-fences-node.md)
 - [A very fast scan can take a node past its memory budget, and a rebuild a master](bugs/scan-exceeds-memory-budget.md)
 - [`sendfile`s pass a hot log's pages round for minutes](bugs/sendfiles-pass-pages-round.md)
