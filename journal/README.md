@@ -436,6 +436,8 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A machine that was added while the farm ran could not be fenced](bugs/added-machine-is-never-fenced.md)
 - [`snapshot adopt` took a volume from nodes that were waiting for their store](bugs/adopt-takes-live-volume.md)
 - [A long append was torn after one that had ended early](bugs/append-after-a-fault-is-torn.md)
+- [A survivor's append gave `EIO` after another node's death](bugs/append-after-death-fails.md)
+- [An append gave `EIO` if a truncate's notice was late](bugs/append-beside-late-truncate-fails.md)
 - [The file position was wrong after an append](bugs/append-position-is-wrong.md): the file position was wrong after an append that followed another node's
 - [The audit blamed an `msync` that reported a death late](bugs/audit-blames-late-report.md): the audit's own mistake
 - [No automounter could mount the volume](bugs/automount-waits-for-itself.md)
