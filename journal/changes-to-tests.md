@@ -1600,12 +1600,24 @@ This is a model's reading, at 1673dd32. It had written none of these changes, an
 |---|---|
 | `quotas::a_tree_counts_towards_those_around_it_and_no_name_crosses_its_border` | A top's rename across a border must now give `NotPermitted`, in place of `CrossesTrees`, which [made `mv` copy it](bugs/mv-ends-a-quota.md). Files and links are judged as before |
 | `df_and_status_show_a_quota…` | Stricter. It also requires that `mv` of a top fails |
+
+A model that had written neither change read both. The first is as strict: it still requires one exact refusal, and the new story requires `CrossesTrees` for a plain folder. The second only adds a check. 0.6.0 has no quotas, so none of its renames can get the new error.
+
+## With removals that are stopped at an event
+
+| Test | Change |
+|---|---|
+| `removals::a_folder_that_is_moved_out…`, `another_node_finishes…` | They had to signal the worker before it had deleted 20,000 files. Now it is traced from its fork, and stopped just after its first deletion, so 2,000 files do. The rescued folder must keep exactly all the others, where one more could go before. The second also gives the record to root, and puts an immutable file beside it |
+| All three, in `outwait_workers` | It first waits until no removal runs or waits, since a worker that has just been started has no command line to be found by |
+| `removals::a_tree_goes_from_a_full_quota…` | Also requires that a root without capabilities is refused |
 ## With a cut by both ends
 
 | Change | Why |
 |---|---|
 | `a_snapshot_stays_as_it_was…` names the connections that it cuts by both ends, and not by their ports | [It could cut Ceph's own](bugs/suite-fails-now-and-then.md#a-cut-by-port-alone-cuts-others-too). Its checks and limits are the same, and the deletion still succeeds only if the reader is cut off |
 
+A model that had not written this change read it, and ran nothing. **It is as strict as before.** Every assertion and limit is the same, and the new rule drops the same packets of the test's own connections, and no others.
+A cut that missed the reader could not pass: the reader would answer, and `delete_unread` would refuse with "in use", as the test checks a few lines earlier.
 ## With the check of scheduled snapshots
 
 | Test | Change |
