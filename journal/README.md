@@ -374,6 +374,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A call gives `EIO` before its 25 s](bugs/early-eio-in-outage.md)
 - [A damaged group map, or an outage of reads, can give a false `ENOSPC`](bugs/false-enospc-beside-damage.md)
 - [With no fence agent, an append fails on a fenced node](bugs/fenced-node-fails-appends.md)
+- [The first append after an outage gives `EIO` if it loses a race](bugs/first-append-after-outage-fails.md)
 - [A lone mapper's first fault waits for the disk](bugs/first-fault-waits-for-disk.md)
 - [A full `/run` fails changes and locks](bugs/full-run-refuses-changes.md)
 - [A write gives `ENOSPC` though it has room](bugs/full-store-refuses-allocated-space.md)
@@ -399,6 +400,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A missed page fails syncs, though it was not pinned](bugs/old-kernels-miss-fails-sync.md)
 - [In the simulator, a `close` on an old kernel once gave `EIO`](bugs/old-mounts-close-gives-eio.md)
 - [A store to a pinned page is refused beside another node's write](bugs/overwritten-late-store-gives-eio.md)
+- [Pruning a snapshot kills the programs that have a lock on a directory in it](bugs/pruning-kills-directory-lockers.md)
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync](bugs/punch-beside-faults-gives-ebusy.md)
 - [A punch interrupts a mapper's timed wait](bugs/punch-interrupts-timed-wait.md)
 - [A punch is said to have wiped stores that nobody made](bugs/punch-raises-false-alarm.md)
