@@ -1635,3 +1635,10 @@ The recorder is no part of `make test`. [Its journal](promise-checks.md#the-reco
 | **Looser:** a machine may lose its power in a new era | A machine in use is no longer spared |
 | A failed sync is put down to `dead-mapper-fails-others-sync` if the dead node had any page of a file that it had open with `O_RDWR` | It is still a violation, under that bug's name |
 | It has more workloads and faults, so a seed draws another run than before | |
+
+## With a wait for the store
+
+| Change | Why |
+|---|---|
+| `hot-changes-outlive-faults` waits until the store is ready before its `fsck`. `upgrade_replaces_the_view…` waits for the store and the master before its first `upgrade` | [`up --only` does not wait](bugs/suite-fails-now-and-then.md#whole-runs-of-070). No check or limit changes |
+| `upgrades` and `upkeep` share one wait for the store, of 60 s. One had 30 | It is setup, and judges nothing |

@@ -101,7 +101,7 @@ def trial(number, fault):
 
 def main():
     wrong = [trial(*it) for it in enumerate(sys.argv[1:] or ["node", "node-and-store", "two-nodes", "power"])]
-    gw("down", DIR).check_returncode(), gw("up", DIR, "--only", "store,etcd-0").check_returncode()
+    leave_only_the_store(), gw("up", DIR, "--only", "etcd-0").check_returncode()
     checked = gw("fsck", "--config", DIR); print(checked.stdout, checked.stderr, *logged("panicked"))
     return any(wrong) or checked.returncode or logged("panicked")
 

@@ -6,7 +6,8 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use glockworks_cli::Config;
+use glockworks_cli::{Config, Wiring};
+use glockworks_runtime::block_on;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::Value;
@@ -205,6 +206,14 @@ impl Farm {
 
     pub fn up(&self, flags: &str) -> Job {
         Job::start(glockworks(&format!("up {flags}")).arg(self.folder.path()))
+    }
+
+    /// `up --only` does not wait, and a command that finds no store would start one of its own.
+    pub fn start_store(&self) {
+        self.up("--only store").succeeds();
+        let answers =
+            async || Wiring::new(&self.config(), None).unwrap().reach_disk().await.is_ok();
+        eventually("the store answers", seconds(60), || block_on(answers()));
     }
 
     pub fn down(&self) -> String {

@@ -1,6 +1,7 @@
 //! Every volume that an earlier release made runs again, whole. See `tests/volumes`.
 
 use std::fs::{self, File};
+use std::net::TcpStream;
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -218,8 +219,10 @@ fn up_replaces_no_view_while_a_process_that_may_be_the_earlier_releases_runs() {
 fn upgrade_replaces_the_view_of_a_dropped_level_only_once_its_masters_have_stopped() {
     let (farm, level) = (unpack("16e49e38-full"), Build::this().levels.newest);
     let next = another_release(&farm, Levels { oldest: level, newest: level + 1 });
-    farm.up("--only store,etcd-0").succeeds();
-    farm.up("--only master-0").succeeds();
+    farm.start_store();
+    farm.up("--only etcd-0,master-0").succeeds();
+    let master = farm.config().masters.addresses[0];
+    eventually("the master listens", seconds(60), || TcpStream::connect(master).is_ok());
     let upgrade = || {
         let (local, mut separate) = (farm.config(), farm.config());
         separate.local = None;
@@ -256,9 +259,8 @@ fn a_copy_in_another_folder_is_made_again_only_until_it_has_been_used() {
 /// Copies the block store's disk to a file.
 fn take_image(farm: &Farm, image: &Path) {
     const PIECE: usize = 1 << 20;
-    farm.up("--only store").succeeds();
+    farm.start_store();
     let wiring = Wiring::new(&farm.config(), None).unwrap();
-    eventually("the store answers", seconds(30), || block_on(wiring.reach_disk()).is_ok());
     block_on(async {
         let (disk, file) = (wiring.reach_disk().await.unwrap(), File::create(image).unwrap());
         file.set_len(disk.size_bytes()).unwrap();

@@ -11,9 +11,6 @@ use crate::farm::{Farm, eventually, seconds};
 
 /// Overwrites a sector at each address. The store must be running, and no node.
 fn wipe(farm: &Farm, addresses: impl Fn(&Geometry) -> Vec<u64>) {
-    // `up --only` does not wait for it.
-    let answers = async || Wiring::new(&farm.config(), None).unwrap().reach_disk().await.is_ok();
-    eventually("the store answers", seconds(60), || block_on(answers()));
     block_on(async {
         let disk = Wiring::new(&farm.config(), None).unwrap().reach_disk().await.unwrap();
         for address in addresses(&read_geometry(&*disk).await.unwrap()) {
@@ -33,7 +30,7 @@ fn a_damaged_volume_is_repaired_only_unmounted_and_when_told_and_then_works() {
     assert!(farm.run("fsck --repair --yes").fails().contains("mounted on 2 nodes"));
 
     farm.down();
-    farm.up("--only store").succeeds();
+    farm.start_store();
     wipe(&farm, |geometry| {
         let groups = (0..geometry.groups()).map(|group| geometry.group_place(group).address);
         groups.chain([geometry.inode_address(show), geometry.journal_place(0).address]).collect()
