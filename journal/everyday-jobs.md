@@ -115,6 +115,30 @@ A miss in [the cache for short reads](a-cache-for-short-reads.md) fetched 64 KiB
 
 `cp -al` goes through a directory in the order of its inodes, which [a sweep](locks-ahead-of-a-sweep.md) already follows. A link now counts as a change. Each directory starts its run afresh, so small ones gain little.
 
+## A second look for wrong answers
+
+The four changes were read again and tried at 76113bc69, on three real mounts under Linux 7.3 and in the simulator. **No wrong answer was found.**
+
+| Trial | Judged by | Amount |
+|---|---|---|
+| Modes with set-id bits, owners, access lists and truncates, from two nodes in turn | A user's `stat`, `access` and list on both, against the local disk | 6,975 rounds |
+| The same at once, with a caller stopped now and then | The same, against a third node | 5,579 rounds |
+| A `chmod` whose caller is starved, and in some rounds killed or overtaken by another node's | `access` on its node, once another has shown the mode | 173 rounds |
+| Short reads in order, with a write, punch, truncate or mapped store ahead of them, from either node | A copy in memory | 68,790 reads, 969 changes |
+| The same through a rotten sector, on two nodes, and through a sparse file | Only that page gave `EIO`, and the file gained no block | Once each |
+| `cp -al`, `chmod -R`, `chown -R` and removals beside another node's `du` | `find` on both, against the local disk | 168 rounds |
+| A walk whose later directories have been removed since it listed them | Its listings, and the bytes of files made since | 41 rounds |
+| The simulator's `verdicts`, `permissions` and `lists` | Their own checks | Seeds 7000..7300 each |
+| `old-mounts` | The same | Seeds 7000..7020 |
+
+Linux's `fuse_do_setattr` takes in a reply whatever has happened meanwhile. Its later check for a race, which stable kernels have too, only sets the timeout to zero, as we do already.
+
+**What this does not show.** No real Linux 6.1 or 6.12 ran. The trials on real mounts were throwaway scripts, and were not tried against a build with a rule taken out.
+No inode's number was seen to be used again during a walk. By reading, a guess at a freed inode or at a file gets an error, which is dropped.
+
+**One proof now carries more.** An install reads back what the kernel has kept. A `chmod`'s reply relies only on its thread's next request or [a look at it](late-replies-and-old-modes.md#knowing-that-a-reply-has-been-taken-in).
+If that look were wrong, a check whose own reply is dropped could go by the old mode until the thread runs, which is before the `chmod` returns.
+
 ## What is left
 
 | Job | Cause | Why it stays |
