@@ -1610,6 +1610,7 @@ A model that had written neither change read both. The first is as strict: it st
 | `removals::a_folder_that_is_moved_out…`, `another_node_finishes…` | They had to signal the worker before it had deleted 20,000 files. Now it is traced from its fork, and stopped just after its first deletion, so 2,000 files do. The rescued folder must keep exactly all the others, where one more could go before. The second also gives the record to root, and puts an immutable file beside it |
 | All three, in `outwait_workers` | It first waits until no removal runs or waits, since a worker that has just been started has no command line to be found by |
 | `removals::a_tree_goes_from_a_full_quota…` | Also requires that a root without capabilities is refused |
+
 ## With a cut by both ends
 
 | Change | Why |
@@ -1618,15 +1619,17 @@ A model that had written neither change read both. The first is as strict: it st
 
 A model that had not written this change read it, and ran nothing. **It is as strict as before.** Every assertion and limit is the same, and the new rule drops the same packets of the test's own connections, and no others.
 A cut that missed the reader could not pass: the reader would answer, and `delete_unread` would refuse with "in use", as the test checks a few lines earlier.
+
 ## With the check of scheduled snapshots
 
 | Test | Change |
 |---|---|
 | `an_artist_gets_a_file_back…` | Stricter. The forgotten reader has a lock, which must keep out another, and must not get it killed |
 | `new-mount-refuses-first-user` | Its one snapshot gets a hold of 10 s, as in other scripts, since a busy machine's copy can outlast 2 s. That is only its setting up. The 20 races are the same |
+
 ## With the recorder's judges for 0.7.0
 
-The recorder is no part of `make test`. [Its journal](promise-checks.md#the-recorders-own-faults) has the reasons. Nobody else has read these changes.
+The recorder is no part of `make test`. [Its journal](promise-checks.md#the-recorders-own-faults) has the reasons.
 
 | Change | Why |
 |---|---|
@@ -1635,3 +1638,30 @@ The recorder is no part of `make test`. [Its journal](promise-checks.md#the-reco
 | **Looser:** a machine may lose its power in a new era | A machine in use is no longer spared |
 | A failed sync is put down to `dead-mapper-fails-others-sync` if the dead node had any page of a file that it had open with `O_RDWR` | It is still a violation, under that bug's name |
 | It has more workloads and faults, so a seed draws another run than before | |
+
+## A reading of all changes since 48a6c50f
+
+A model that had written none of them read every change to an existing test or check. **No check in `make test` is looser.** The audit and the existing scripts have not changed.
+
+| In `make test` | Verdict |
+|---|---|
+| The quotas' two tests, and the cut in Ceph's | As their sections say |
+| The removals' and schedules' tests, and `new-mount-refuses-first-user` | New since that commit, so they replace no check |
+| `position-counts-failed-append` (not recorded above) | Stricter. It is the same script, but its bug is fixed, so it can now fail a run |
+| The mounts' double (not recorded) | As strict. It places the new `EndFrom` as it does `End`, and its failing growth is only for files of 70,001 bytes |
+| The simulator's daemon, kernel and world, and two helpers in `revoking` (not recorded) | As strict. They follow a changed signature, or let new tests see more |
+
+| In the recorder | Verdict |
+|---|---|
+| A power-off in a new era | **Looser, and by more than its reason.** Any machine is excused throughout an episode that has a new era. Nothing checks that it had a file open or joined late, so the power-off of a machine that should have been spared would pass. The old check could not stay, since [a machine in use loses its power](a-machine-in-use-loses-power.md), and the recorder's are nearly always in use. That is a weaker promise than 0.6.0's, and is listed as one. Episodes without a new era are judged as before |
+| The remount, and the trial of P259 | As strict. Each now brings about what it checks |
+| The trial of P272 | As strict, for the limit as it now is |
+| A failed sync beside a dead reader | Slightly looser. More failures get a known bug's name, and a reader's death now counts among those that a handle may report. A reader loses nothing, so its death alone excuses no failure |
+| A position of 2^62 (not recorded) | Slightly looser: it is no longer looked for after an append that has failed. Stricter otherwise, since each lone append's position is now judged |
+| Seeds that end in 5 (not recorded) | They get hard mounts, whose time does not count during an outage. So `check` has half as many runs of soft mounts with an agent on the store |
+| Three more violations have a bug's name (not recorded) | A kill for stores that were not lost, a position as its node was fenced, and `ENOMEM` from `open_by_handle_at`, which had another name. Each is still a violation. The last is named after a fixed bug, and only [the corner cases](../docs/corner-cases.md) tell users of it |
+| Three patterns have lost the names of fixed bugs (not recorded) | Stricter |
+| `EIO` and logged errors that are excused (not recorded) | Only beside the new faults: a read of a block while it is rotten, lines about checksums meanwhile, and lines about an old disk while it has gone back. The nodes that refuse such a disk count as its victims |
+| A `close` counts as a sync of writes (not recorded) | Stricter, except in a farm that is being upgraded, where it is as before |
+
+One promise was narrowed without a change to any test: [the limit on an append's position](bugs/racing-append-position-is-wrong.md#beside-a-nodes-death) now covers a failed node's recovery too. 0.6.0 was wrong there as well.

@@ -19,6 +19,9 @@ They shared the treasurer's recount, which gives a node one second and then read
 A report asks again until every mount in the view has answered. A dead one leaves the view only after its replay. So the command waits as any call for that node's locks does, and fails after 25 s.
 To mark the answer as loose would have needed a new field, which a script could overlook. `df` and `status` still give a recent figure at once.
 
+**The price:** with no watchdog, a dead machine's journal is replayed only once [there is proof](locks-wait-for-operator.md). Until then every report fails after 25 s, though writes in the tree work.
+With a watchdog the replay comes first, and a report waits for the proof without need. Leaving out the members that `View::is_replayed` would end that, and was not tried.
+
 ## The test
 
 [`quota-get-misses-silent-node`](../../tests/bugs/wrong/quota-get-misses-silent-node.py).
