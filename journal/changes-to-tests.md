@@ -1671,3 +1671,9 @@ A model that had written none of them read every change to an existing test or c
 | A `close` counts as a sync of writes (not recorded) | Stricter, except in a farm that is being upgraded, where it is as before |
 
 One promise was narrowed without a change to any test: [the limit on an append's position](bugs/racing-append-position-is-wrong.md#beside-a-nodes-death) now covers a failed node's recovery too. 0.6.0 was wrong there as well.
+
+## With `remove`
+
+| Change | Why |
+|---|---|
+| `a_user_gets_what_permissions_allow…` gives `remove` a folder of root's | It tries every command, and this one is new. It must be refused, in its own words |

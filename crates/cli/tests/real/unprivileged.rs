@@ -147,6 +147,11 @@ fn the_commands_and_services_refuse(farm: &Farm) {
             "init" | "completions" | "manual" | "help" => continue,
             // It only reads through a mount, with its user's rights.
             "scrub" => continue,
+            // It too works through a mount, and root can open it to users.
+            "remove" => {
+                assert_refused(farm, "$GLOCKWORKS remove mnt/1/vault", "only root may do this");
+                continue;
+            }
             "up" | "down" => ".",
             "format" => "--force",
             "mount" => "mnt/0",
