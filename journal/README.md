@@ -229,6 +229,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 
 **Proof**
 - [A model of the kernel](a-model-of-the-kernel.md): the simulator runs the real mount under it
+- [Attacking the masters' notes and the splices](attacking-notes-and-splices.md): an independent attack on two groups of fixes
 - [Auditing separate machines](auditing-separate-machines.md)
 - [Bugs found by the audit](bugs-found-by-the-audit.md)
 - [Bugs found by the simulator](bugs-found-by-the-simulator.md)
@@ -282,7 +283,9 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A recent copy that is written over the store's folder is believed](bugs/copy-over-the-folder-believed.md)
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
 - [A replica of the disk that lags by a moment is believed after a crash of everything](bugs/recent-replica-of-disk-believed.md)
+- [An old copy that has started five times is believed](bugs/restarted-store-outruns-notes.md)
 - [An `msync` of a job's own pages hides another node's loss in them](bugs/shared-page-hides-loss.md)
+- [A disk goes back by more than the manual's 5 s](bugs/unnoted-disk-goes-back-far.md)
 
 **Two holders of one lock**
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
@@ -324,6 +327,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A late backup of etcd gets every node fenced, and the disk refused](bugs/late-etcd-backup-stops-farm.md)
 - [A node that unmounts during a replay is fenced](bugs/leaving-fencer-is-fenced.md)
 - [With no fence agent, a dead machine's locks wait for an operator](bugs/locks-wait-for-operator.md)
+- [A node gives up its start before it has waited out a bridge](bugs/lone-master-never-ends-bridge.md)
 - [A page that stays locked for a minute gets its node fenced](bugs/long-locked-page-fences-node.md)
 - [A call outlasts 30 s](bugs/long-queue-outlasts-deadline.md)
 - [Many nodes that mount on a full store can use up a small reserve](bugs/many-late-nodes-eat-reserve.md)
@@ -395,6 +399,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A mount by NFS 4.2 is refused](bugs/nfs-4-2-is-refused.md)
 - [A listing by libnfs and NFS 4 fails if a name goes during it](bugs/nfs-4-listing-gives-estale.md)
 - [NFS refuses everybody a file whose mask gives less than others have](bugs/nfs-refuses-narrow-mask.md)
+- [The masters' notes refuse a store whose damaged log was given up on purpose](bugs/notes-refuse-skipped-log.md)
 - [Before Linux 6.18, a detached mount with only read-only users is still ended](bugs/old-kernels-end-read-only-detached-mount.md)
 - [A long cached write is cut short](bugs/old-kernels-long-write-is-cut.md)
 - [A missed page fails syncs, though it was not pinned](bugs/old-kernels-miss-fails-sync.md)

@@ -1645,6 +1645,10 @@ The recorder is no part of `make test`. [Its journal](promise-checks.md#the-reco
 |---|---|
 | `hot-changes-outlive-faults` waits until the store is ready before its `fsck`. `upgrade_replaces_the_view…` waits for the store and the master before its first `upgrade` | [`up --only` does not wait](bugs/suite-fails-now-and-then.md#whole-runs-of-070). No check or limit changes |
 | `upgrades` and `upkeep` share one wait for the store, of 60 s. One had 30 | It is setup, and judges nothing |
+
+A model that had written neither change read both against the commit (21c87f77). **They are as strict.** No assertion, workload or fault has changed, and each new wait fails its test if it runs out.
+The upgrade's test now starts `master-0` together with etcd, and still demands "a master is running". The one wait that grew, from 30 s to 60 s, is before `take_image` copies the disk.
+
 ## A reading of all changes since 48a6c50f
 
 A model that had written none of them read every change to an existing test or check. **No check in `make test` is looser.** The audit and the existing scripts have not changed.
@@ -1677,3 +1681,7 @@ One promise was narrowed without a change to any test: [the limit on an append's
 | Change | Why |
 |---|---|
 | `a_user_gets_what_permissions_allow…` gives `remove` a folder of root's | It tries every command, and this one is new. It must be refused, in its own words |
+
+A model that had not written it read it against the commit (a2169451). **It is as strict.** Every other command is judged as before, and `remove` must both fail and say "only root may do this".
+That refusal comes from the folder of records, so this test shows nothing about a user's rights once root has opened `remove` to users.
+The only other change to tests in the last three commits (f36f6cda) adds two scripts of open bugs, and replaces no check.

@@ -26,6 +26,7 @@ A master gives a node its marks before the first echo, and a node joins only aft
 
 On a device a sync is followed by a renewal within 0.5 s, that is read back 0.5 s later, and it is noted within 0.25 s. The manual says 1.5 s, and `sim/scripts/going_back` holds it to that.
 Etcd's 5 s remain for a copy from before the store's last start, since a run that a store does not know [may be a copy's](bugs/old-copy-displaces-right-disk.md), and for a device from before the noted members joined.
+[An independent attack](attacking-notes-and-splices.md) later found that neither bound holds while the masters are away, and that the notes can refuse a store whose log was cut short on purpose.
 
 **The right disk is never refused for what has become of the notes.** A note says only what was durable, so an old one asks for less, and a blank or torn one for nothing.
 On a device only an earlier renewal of the same member is proof, so a rotten sector is none. Marks count only in their era, so emptying etcd still goes back on purpose, with no new step. The file names its cluster, so a restored snapshot's new cluster ignores it.
