@@ -75,6 +75,7 @@ Each was of a fresh clone, on 32 cores.
 | 0c22ad94 | Load up to 690 | 35.5 | `guest/races/6.1` | The load. It got 74 s of processor in its 800, and needs 125. It then passed 3 of 3 |
 | | | | `hot-changes-outlive-faults` | The test's. `up --only` does not wait, so its `fsck` found no store, tried to start one, and met the other's lock for 3 s. Nothing was lost. It now waits, and so does one test of `upgrade` that had the same race |
 | | | | `a_user_gets_what_permissions_allow…` | Out of date, since `remove` is a new command |
+| a2169451 | Alone | 25.3 | None of 1,125 | |
 
 The 573 scripts that share cores also passed once on four cores of a crowded machine. `a_failed_asynchronous_write…`, which had failed one earlier run, passed 60 times, and is still not traced.
 
