@@ -67,6 +67,7 @@ struct Done {
     due_ns: u64,
     began_ns: u64,
     ended_ns: u64,
+    phases: [u64; 7],
 }
 
 enum Ending {
@@ -81,8 +82,8 @@ impl Story {
         let mut story = Self { done: vec![], outputs_gone: vec![], wrong: vec![], ending };
         for note in notes {
             match note {
-                Note::Done { task, due_ns, began_ns, ended_ns } => {
-                    story.done.push(Done { task, due_ns, began_ns, ended_ns });
+                Note::Done { task, due_ns, began_ns, ended_ns, phases } => {
+                    story.done.push(Done { task, due_ns, began_ns, ended_ns, phases });
                 }
                 Note::OutputGone { task, seen_ns } => story.outputs_gone.push((task, seen_ns)),
                 Note::Wrong(complaint) => story.wrong.push(complaint),
@@ -144,6 +145,20 @@ pub fn perform(job: &Job, meanwhile: impl FnOnce(u64)) -> Result<Report> {
     prepare(job).with_context(|| format!("cannot prepare {}", root.display()))?;
     let (start_ns, stories) = render(job, meanwhile)?;
 
+    if let Ok(path) = std::env::var("TRACE") {
+        let mut text = String::from("node due ran queued late ticket search textures tile publish append review\n");
+        let at = std::time::SystemTime::now().duration_since(std::time::UNIX_EPOCH)?.as_secs_f64() - (now_ns() - start_ns) as f64 / 1e9;
+        for done in stories.iter().flat_map(|story| &story.done) {
+            let due = at + (done.due_ns - start_ns) as f64 / 1e9;
+            text += &format!("{} {due} 0 0", job.node_of(done.task.worker));
+            let marks: Vec<_> = [done.due_ns, done.began_ns].into_iter().chain(done.phases).collect();
+            for pair in marks.windows(2) {
+                text += &format!(" {}", pair[1].saturating_sub(pair[0]) as f64 / 1e9);
+            }
+            text += "\n";
+        }
+        fs::write(path, text)?;
+    }
     println!("Checking every tile, output and log line");
     let checked = check::check(job, &stories)
         .inspect_err(|error| eprintln!("The check could not finish: {error:#}"));
@@ -183,7 +198,7 @@ fn prepare(job: &Job) -> Result<()> {
 
 /// Workers are processes, as on a farm. Threads would queue for their shared address space.
 fn render(job: &Job, meanwhile: impl FnOnce(u64)) -> Result<(u64, Vec<Story>)> {
-    let folder = tempfile::tempdir()?;
+    let folder = if std::env::var("X").is_ok_and(|it| it.contains("SHM")) { tempfile::tempdir_in("/dev/shm")? } else { tempfile::tempdir()? };
     let notebook = Notebook(folder.path().to_owned());
     notebook.write_job(job)?;
     let (wait_for_start, start) = io::pipe()?;
@@ -199,7 +214,9 @@ fn render(job: &Job, meanwhile: impl FnOnce(u64)) -> Result<(u64, Vec<Story>)> {
     ensure!(io::copy(&mut ready, &mut io::sink())? == job.workers, "a worker did not start");
 
     // Far enough ahead for all of them to wake.
-    let start_ns = now_ns() + nanoseconds(0.1 + job.workers as f64 * 1e-4);
+    let start_ns = now_ns() + nanoseconds(2.5);
+    let wall = std::time::SystemTime::now().duration_since(std::time::UNIX_EPOCH)?;
+    println!("AT {}", wall.as_secs_f64() + 2.5);
     notebook.write_start_ns(start_ns)?;
     drop(start);
     let Job { seconds, mounts, .. } = job;

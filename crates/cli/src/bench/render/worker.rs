@@ -80,6 +80,9 @@ impl Worker {
                 None => now_ns().max(self.start_ns),
             };
             if due_ns >= end_ns {
+                if x("LINGER") {
+                    std::thread::sleep(Duration::from_nanos((end_ns + 1_000_000_000).saturating_sub(now_ns())));
+                }
                 return Ok(missed);
             }
             std::thread::sleep(Duration::from_nanos(due_ns.saturating_sub(now_ns())));
@@ -89,27 +92,36 @@ impl Worker {
                 missed += 1;
                 continue;
             }
-            let task = Task { worker: self.number, turn, tile: self.pen.next_tile()? };
-            self.render(task)?;
-            self.pen.write(&Note::Done { task, due_ns, began_ns, ended_ns: now_ns() })?;
+            let tile = if x("TURN") { turn * self.job.workers + self.number } else { self.pen.next_tile()? };
+            let task = Task { worker: self.number, turn, tile };
+            let phases = self.render(task)?;
+            self.pen.write(&Note::Done { task, due_ns, began_ns, ended_ns: now_ns(), phases })?;
             turn += 1;
         }
     }
 
-    fn render(&mut self, task: Task) -> Result<()> {
+    fn render(&mut self, task: Task) -> Result<[u64; 7]> {
+        let mut p = [0; 7];
+        p[0] = now_ns();
         for _ in 0..4 {
             self.find_shader().context("looking for a shader")?;
         }
+        p[1] = now_ns();
         for _ in 0..8 {
             self.read_texture().context("reading a texture")?;
         }
+        p[2] = now_ns();
         self.paint(task).context("writing a tile through a mapping")?;
+        p[3] = now_ns();
         self.publish(task).context("publishing an output")?;
+        p[4] = now_ns();
         self.log(task).context("appending to a log")?;
+        p[5] = now_ns();
         if self.random.random_ratio(1, 10) {
             self.review_a_neighbour().context("reading another node's work")?;
         }
-        Ok(())
+        p[6] = now_ns();
+        Ok(p)
     }
 
     fn expect(&mut self, right: bool, complaint: impl FnOnce() -> String) -> Result<()> {
@@ -180,7 +192,11 @@ impl Worker {
             Some(open) => open,
             closed => closed.insert(append_to(&self.paths.farm_log())?),
         };
-        farm_log.write_all(line.as_bytes())
+        farm_log.write_all(line.as_bytes())?;
+        if x("CLOSE") {
+            self.farm_log = None;
+        }
+        Ok(())
     }
 
     /// A task that is in the log is complete, so its tile and output must be visible here.
@@ -213,6 +229,10 @@ impl Worker {
             None => self.pen.write(&Note::OutputGone { task, seen_ns: now_ns() }),
         }
     }
+}
+
+fn x(name: &str) -> bool {
+    std::env::var("X").is_ok_and(|it| it.contains(name))
 }
 
 pub fn if_present<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
