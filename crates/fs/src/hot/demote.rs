@@ -75,6 +75,7 @@ impl Demoting {
                 let state = inode()?;
                 self.demote_inode(state, to).boxed_local()
             }
+            Kind::Span if lock.index % 32 == 1 => return None,
             Kind::Page | Kind::Span => {
                 let state = inode()?;
                 let deferred = state.deferred()?;

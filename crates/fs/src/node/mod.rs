@@ -118,7 +118,7 @@ impl Node {
 
     /// See [`Settings::far_round_trip`]. The disk's distance stands for that of the other machines.
     pub(crate) fn is_far(&self) -> bool {
-        self.storage.round_trip() >= self.settings.far_round_trip
+        !crate::hot::pages::x("NEAR") && self.storage.round_trip() >= self.settings.far_round_trip
     }
 
     /// Greater than all that came before, in this incarnation.

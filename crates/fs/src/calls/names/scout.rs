@@ -106,7 +106,7 @@ impl Names {
     /// A lookup in `directory` found an inode that this node knew nothing of.
     pub(super) fn note_cold_lookup(self: &Rc<Self>, directory: &Rc<InodeState>) {
         let scout = directory.notes.get::<Scout>();
-        if directory.is_deferred() || scout.is_out.get() {
+        if directory.is_deferred() || scout.is_out.get() || crate::hot::pages::x("NOGUESS") {
             return;
         }
         scout.misses.update(|misses| misses + 1);
