@@ -174,6 +174,9 @@ fn prepare(job: &Job) -> Result<()> {
     for folder in texture_folders.chain(shader_folders).chain([paths.frames(), paths.outputs()]) {
         fs::create_dir_all(folder)?;
     }
+    if std::env::var("X").is_ok_and(|it| it.contains("PRELOG")) {
+        File::create_new(paths.farm_log())?.sync_all()?;
+    }
     for shader in 0..SHADERS {
         let mut file = File::create_new(paths.shader(SEARCH_PATH[SEARCH_PATH.len() - 1], shader))?;
         file.write_all(shader_source(shader).as_bytes())?;
