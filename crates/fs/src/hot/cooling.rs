@@ -40,7 +40,7 @@ impl Activity {
         let has_a_rival = rivalry.note(caller, kind);
         self.rivalry.set(rivalry);
         self.lone.update(|lone| lone.filter(|it| it.0 == caller).or_else(|| Some((caller, now()))));
-        let has_cooled = !has_a_rival && calls >= COOL_AFTER_CALLS && since.elapsed() >= HOT_WINDOW;
+        let has_cooled = !has_a_rival && (calls >= COOL_AFTER_CALLS && since.elapsed() >= HOT_WINDOW || calls >= 1024 && kind == Use::Read && super::pages::x("COOL"));
         self.calm.set(if has_a_rival || has_cooled { (now(), 0) } else { (since, calls + 1) });
         has_cooled
     }
