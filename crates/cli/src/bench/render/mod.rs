@@ -67,7 +67,7 @@ struct Done {
     due_ns: u64,
     began_ns: u64,
     ended_ns: u64,
-    phases: [u64; 7],
+    phases: [u64; 11],
 }
 
 enum Ending {
@@ -146,7 +146,7 @@ pub fn perform(job: &Job, meanwhile: impl FnOnce(u64)) -> Result<Report> {
     let (start_ns, stories) = render(job, meanwhile)?;
 
     if let Ok(path) = std::env::var("TRACE") {
-        let mut text = String::from("node due ran queued late ticket search textures tile publish append review\n");
+        let mut text = String::from("node due ran queued late ticket search textures open size store msync close publish append review\n");
         let at = std::time::SystemTime::now().duration_since(std::time::UNIX_EPOCH)?.as_secs_f64() - (now_ns() - start_ns) as f64 / 1e9;
         for done in stories.iter().flat_map(|story| &story.done) {
             let due = at + (done.due_ns - start_ns) as f64 / 1e9;
@@ -176,6 +176,13 @@ fn prepare(job: &Job) -> Result<()> {
     }
     if std::env::var("X").is_ok_and(|it| it.contains("PRELOG")) {
         File::create_new(paths.farm_log())?.sync_all()?;
+    }
+    if std::env::var("X").is_ok_and(|it| it.contains("PREFRAME")) {
+        for frame in 0..60 {
+            let file = File::create_new(paths.frame(frame))?;
+            file.set_len(job::FRAME_BYTES)?;
+            file.sync_all()?;
+        }
     }
     for shader in 0..SHADERS {
         let mut file = File::create_new(paths.shader(SEARCH_PATH[SEARCH_PATH.len() - 1], shader))?;

@@ -17,7 +17,7 @@ pub enum Note {
         due_ns: u64,
         began_ns: u64,
         ended_ns: u64,
-        phases: [u64; 7],
+        phases: [u64; 11],
     },
     /// Right only if the task's worker had come far enough to delete it.
     OutputGone {

@@ -100,8 +100,8 @@ impl Worker {
         }
     }
 
-    fn render(&mut self, task: Task) -> Result<[u64; 7]> {
-        let mut p = [0; 7];
+    fn render(&mut self, task: Task) -> Result<[u64; 11]> {
+        let mut p = [0; 11];
         p[0] = now_ns();
         for _ in 0..4 {
             self.find_shader().context("looking for a shader")?;
@@ -111,16 +111,16 @@ impl Worker {
             self.read_texture().context("reading a texture")?;
         }
         p[2] = now_ns();
-        self.paint(task).context("writing a tile through a mapping")?;
-        p[3] = now_ns();
+        self.paint(task, &mut p).context("writing a tile through a mapping")?;
+        p[7] = now_ns();
         self.publish(task).context("publishing an output")?;
-        p[4] = now_ns();
+        p[8] = now_ns();
         self.log(task).context("appending to a log")?;
-        p[5] = now_ns();
+        p[9] = now_ns();
         if self.random.random_ratio(1, 10) {
             self.review_a_neighbour().context("reading another node's work")?;
         }
-        p[6] = now_ns();
+        p[10] = now_ns();
         Ok(p)
     }
 
@@ -161,14 +161,16 @@ impl Worker {
         self.expect(right, || format!("tile {tile} of texture {texture} differs"))
     }
 
-    fn paint(&mut self, task: Task) -> io::Result<()> {
+    fn paint(&mut self, task: Task, p: &mut [u64; 11]) -> io::Result<()> {
         let mut options = OpenOptions::new();
         let frame = options.read(true).write(true).create(true).truncate(false);
         let frame = frame.open(self.paths.frame(task.frame()))?;
+        p[3] = now_ns();
         if frame.metadata()?.len() < FRAME_BYTES {
             frame.set_len(FRAME_BYTES)?;
         }
-        store_and_sync(&frame, self.job.tile_range(task.tile).start, &self.job.tile(task.tile))
+        p[4] = now_ns();
+        store_and_sync(&frame, self.job.tile_range(task.tile).start, &self.job.tile(task.tile), p)
     }
 
     fn publish(&mut self, task: Task) -> io::Result<()> {
@@ -243,11 +245,14 @@ pub fn if_present<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
 }
 
 #[allow(unsafe_code)]
-fn store_and_sync(file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+fn store_and_sync(file: &File, offset: u64, bytes: &[u8], p: &mut [u64; 11]) -> io::Result<()> {
     let mut options = memmap2::MmapOptions::new();
     // SAFETY: a mapping is unsound if its bytes change under the slice. Others do write to the
     // same pages, but the slice covers only this task's tile, and frames never shrink.
     let mut mapping = unsafe { options.offset(offset).len(bytes.len()).map_mut(file)? };
     mapping.copy_from_slice(bytes);
-    mapping.flush()
+    p[5] = now_ns();
+    mapping.flush()?;
+    p[6] = now_ns();
+    Ok(())
 }
