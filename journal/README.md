@@ -315,6 +315,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node can stand still, and be fenced](bugs/event-loop-waits-for-starved-program.md)
 - [Calls have taken up to 35 s while some node could not be fenced](bugs/excused-waits-over-30-s.md)
 - [One failure has cost other nodes 16.4 s, and 22.5 s on a SAN](bugs/failure-costs-over-ten-seconds.md)
+- [The farm waits for a machine that it has switched off](bugs/farm-waits-for-machine-that-is-off.md)
 - [A machine on Linux 6.1 once hung after its mounts were forced off](bugs/guest-does-not-end.md)
 - [A hung daemon delays its supervisor's proof](bugs/hung-daemon-delays-proof.md)
 - [Directories that the kernel will not drop take a node past its memory budget](bugs/kept-directories-outgrow-memory-budget.md)
@@ -362,6 +363,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A writable mapping is dropped whole](bugs/writable-mapping-is-dropped-whole.md)
 
 **False errors**
+- [An append after `ENOSPC` waits 16 s, and gives `EIO`](bugs/append-after-enospc-waits.md)
 - [A store on a small btrfs refuses a write for a moment](bugs/btrfs-store-refuses-for-a-moment.md)
 - [A rename onto a directory gives `EINVAL` just after another node's move](bugs/cached-source-gives-einval.md)
 - [Both the old and the new owner are refused](bugs/chown-refuses-both-owners.md)
@@ -409,6 +411,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A call in a removed directory can give another error than `ENOENT`](bugs/removed-directory-wrong-error.md)
 - [A removed inode behind `O_PATH` or a working directory gives `ESTALE`](bugs/removed-inode-gives-estale.md)
 - [A healthy node's rename, create or `stat` gives `ESTALE`](bugs/rename-behind-fencing-gives-estale.md)
+- [A rename gave `EIO` after 12 s, beside three failures](bugs/rename-beside-three-failures-gives-eio.md)
 - [A repair reports a possible loss for a damaged slot](bugs/repair-reports-needless-loss.md)
 - [Retained pages get a job killed in its cgroup](bugs/retained-pages-kill-job.md)
 - [A ring's read into a page that was recalled is refused](bugs/ring-read-into-recalled-page-is-refused.md)

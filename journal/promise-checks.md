@@ -6,7 +6,7 @@ about = "by an outside recorder"
 # Checks of the numbered promises
 
 [An outside recorder](../tests/promise-check/README.md) checks [the numbered promises](../tests/promise-check/promises.md). It was first written without sight of the code, and kept outside the project until after 0.5.0.
-Each run starts a cluster of 3 to 9 nodes, loads it for 25 s while parts of it fail, and judges what every client sent and got back. With its trials, it can judge 154 of the 319 promises.
+Each run starts a cluster of 3 to 9 nodes, loads it for 25 s while parts of it fail, and judges what every client sent and got back. With its trials, it can judge 154 of the 335 promises.
 Known bugs are not excused. *Kept* means only that these runs did not show otherwise, and the [known issues](../docs/known-issues.md) break several promises that are kept here.
 
 | Commit | Runs | Clean | Faults | Calls | Broken | Kept | Not checked |
@@ -35,9 +35,50 @@ Known bugs are not excused. *Kept* means only that these runs did not show other
 | 64a21240 | 120 | 79 | 1,488 | 6.5 million | 12 | 129 | 145 |
 | ed48f36f | 126 | 92 | 659 | 4.4 million | 17 | 122 | 145 |
 | 48a6c50f | 115 | 86 | 358 | 4.9 million | 22 | 130 | 167 |
+| a2169451 | 93 | 70 | 309 | 8.9 million | 17 | 137 | 181 |
 
 The rows do not compare directly, since they have different shares of runs that were aimed at one kind of call or fault. They give the recorder's own counts, and nothing else.
 Since 4bf0b25, 30 *extra checks* from outside have tried most of the promises that it cannot judge, each on a cluster of its own. Promises are judged by their first wording, and no later note excuses anything.
+
+## At a2169451
+
+This is the check after the last fix for 0.7.0. A model that had written none of the product or the recorder ran it, with the recorder unchanged and a release build. It had 16 cores of a shared machine, whose load average was 39 to 415.
+It also listed [16 more promises](../tests/promise-check/promises.md#the-last-features-of-070), none of which the recorder judges.
+
+| Part | Runs |
+|---|---|
+| 96 nodes, with a fresh seed, and with 9601 | 2 |
+| The lines of `aimed` | 24 |
+| The trials, which all passed | 29 |
+| Fresh seeds, for four minutes | 32 |
+| Logs on a full volume, after the first new bug | 6 |
+
+The parts were started one by one, so `repeat` has still not been run whole.
+
+**17 promises were broken, 137 kept and 181 not judged.** The broken are P4, P13, P14, P17, P19, P25, P30, P34, P37, P46, P49, P51, P52, P81, P104, P162 and P275.
+No run showed conflicting modes, a stale read, a wrong position of a lone append, a loss of what was synced, seen or closed, a healthy node fenced, a panic or an unclean `fsck`. Of 211,106 histories, 21 were too tangled to decide.
+Every kind of violation without a bug's name was read. Of those with one, only samples were.
+
+| Bug | Promises that it broke | Runs | A seed |
+|---|---|---|---|
+| **New, open:** [an append after `ENOSPC` waits 16 s, and gives `EIO`](bugs/append-after-enospc-waits.md) | P14, P17, P52 | 1 | 185674233 |
+| **New, open:** [the farm waits for a machine that it has switched off](bugs/farm-waits-for-machine-that-is-off.md) | P81 | 1 | 86684031 |
+| **New, open:** [a rename gives `EIO` beside three failures](bugs/rename-beside-three-failures-gives-eio.md) | P14 | 1 | 86684049 |
+| [`sendfile`s pass a log's pages round](bugs/sendfiles-pass-pages-round.md) | P4, P13; and P17, P46, P49, P51 and P104, by the faults that happened to come | 1 | 9601, on 96 nodes |
+| [A survivor's sync fails though nothing was lost](bugs/dead-mapper-fails-others-sync.md) | P17, P19 | 5 | 185674254 |
+| [A ring's write gives `EAGAIN`](bugs/racing-ring-write-is-in-doubt.md) | P19, P37 | 10 | 86684029 |
+| [A punch gives `EBUSY`](bugs/punch-beside-faults-gives-ebusy.md), and so does [a zeroing](bugs/zeroing-beside-truncate-gives-ebusy.md) | P19, P37, P275 | 8, 2 | 185674232 |
+| [A punch reports wiped stores](bugs/punch-beside-faults-gives-ebusy.md), with no debugger, and that node's syncs give `EIO` | P19, P25, P37 | 1 | 185674231, on 96 nodes |
+| [A free lock on a directory is refused](locks-on-directories.md) | P30 | 1 | 185674239 |
+| [A refused writer refuses an `exec`](bugs/refused-writer-refuses-exec.md) | P34, P37 | 1 | 185674239 |
+| [A handle gives `ESTALE` or `ENOMEM` on a dead mount](bugs/dead-mount-makes-handle-stale.md). That counts as no bug, since XFS gives `ESTALE` too | P37, P49, P162 | 3 | 86684038 |
+
+**On 96 nodes,** the fresh seed ran by itself. It made 1,069,003 calls through 12 faults, and the longest took 1.5 s with no fault, 6.7 s on a bystander and 7.3 s in all.
+The seed 9601 hung again. By a mistake in starting them, six small clusters shared its cores for part of that run.
+Apart from that hang and the new append's wait, the longest call of any run took 2.3 s with no fault, 8.3 s on a bystander and 25.6 s in all.
+
+**One violation was the judge's.** With 185674234, three nodes' `fsync` gave `ENOSPC` on a full store, though they had not stored to the file. A fourth node just had, and a sync covers its stores too (P255).
+The judge looks only at the caller's own node, and is unchanged. P52 is broken without it.
 
 ## At 48a6c50f, with this release's features
 

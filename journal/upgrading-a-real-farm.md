@@ -48,7 +48,17 @@ After the fix, with quick builds:
 | | `reverse` | 1,121,839 | 1.59 | No wrong answer. So did one `status` and one `top` of 0.6.0 |
 | 3fd1a46f | `manual` | 329,015 | 0.38 | Clean |
 
-`kills` and `reverse` ran together on the four cores, at a load of 400. Those commands missed even etcd, so the cause is probably starvation. The runs were not repeated.
+`kills` and `reverse` ran together on the four cores, at a load of 400. Those commands missed even etcd, so the cause is probably starvation.
+
+After the last fix, with a release build of a2169451. The three ran together on 12 cores, at a load of 40 to 160:
+
+| Order | Seed | Recorded calls | Longest, s | Outcome |
+|---|---|---|---|---|
+| `manual` | 64633283 | 445,953 | 0.27 | Clean |
+| `reverse` | 64633285 | 528,395 | 0.55 | Clean |
+| `kills` | 64633284 | 360,536 | 4.45 | No wrong answer. One sync gave [the known false alarm](bugs/dead-mapper-fails-others-sync.md), after a machine had lost its power |
+
+No command failed this time, which fits starvation. `back` and `straggler` were not run again.
 
 ## By reading
 

@@ -2,7 +2,7 @@
 status = "open"
 class = "hangs"
 issue = "**On an overloaded farm, `sendfile`s of a hot file can take its pages from each other for minutes,** if many nodes also have it open with `O_RDWR`. Append through `O_WRONLY`, or use `read`."
-no_test_yet = "The recorder met it once, with 96 nodes on four crowded cores. Two scripts with the same handles and calls did not."
+no_test_yet = "The recorder has met it in both runs of the seed 9601, with 96 nodes on four and on 16 crowded cores. Two scripts with the same handles and calls did not."
 +++
 
 # `sendfile`s pass a hot log's pages round for minutes
@@ -16,6 +16,9 @@ No answer was wrong, and no call failed. One reader took and gave up the lock of
 
     tests/promise-check/run GLOCKWORKS 9601 60 --nodes 96 --policy defer --work log,tiles,publish,quota,sealed,file,popular \
         --faults kill_node,fence,cut_node,kill_master,kill_store,kill_node_and_master,rot
+
+**That seed showed it again** [with a release build](../promise-checks.md#at-a2169451), on 16 cores that six small clusters shared for part of the run. Calls of `sendfile` on several logs took up to 105 s, and the recorder had to kill 28 stuck clients.
+`locks` showed readers asking for the same pages exclusively, each changing hands within milliseconds, and said `Stuck: 0`. So it needs neither a quick build nor so few cores. Another seed with the same options did not show it.
 
 ## The cause
 
