@@ -154,3 +154,121 @@ cdb7f129's runs had more loads after these, so their last row covers a longer ti
 On the busier machine above, cdb7f129 did 1,319, 1,706 and 1,730, with a p99 of 7 to 15 s and 139 tasks missed in one run. Flat out, on the same farm just afterwards, it did 912, 1,127 and 1,240.
 
 Through one killed node, master and store, the outside load on cdb7f129 missed nothing and was right. The longest tasks took 0.7, 0.6 and 6.6 s.
+
+## After the last fixes, at a2169451
+
+**No rate is more than 3% below 04b9ae2b's, and flat out it does 1.13 times as much. Every aim for speed is still missed, and one peak of six had a p99 of 3.7 s.** Every answer was right, and no call hung.
+a2169451 had fresh counts, and each older commit its own release build. Unlike above, each machine's memory was touched once before the builds (up to 80 GiB), to spare the first run that cost. What that gains was not measured.
+
+| a2169451's median over that of | 04b9ae2b | 0.6.0 | The baseline, 9095360 | A local disk | The floor |
+|---|---|---|---|---|---|
+| The peak: p99 | 0.77 | 0.03 | 0.02 | | |
+| The peak: processor time a task | 0.95 | 0.39 | 0.53 | | |
+| Flat out: tasks/s | 1.13 | 1.69 | 2.31 | 0.81 | 0.17 |
+| One directory: creates/s | 0.97 | 1.34 | 6.29 | | |
+| One log: appends/s | 0.98 | 1.14 | 1.99 | | |
+
+- **Four tails are over 5% worse than 04b9ae2b's:** the peak's longest task (1.16), the longest create (1.06), and an append's p99 and longest (both 1.06). The ranges overlap in each.
+- **A create's p99 is still 1.86 times 0.6.0's.**
+- **The first machine's third round was slow,** from 04b9ae2b's run flat out onwards: a task cost about a quarter more processor time in both builds. So the host is the suspect, which was not proved. The bad peak fell in it, and so did the killed store, which **missed 3,043 tasks**.
+- The killed node's run had 34 failed processes, where that node ran about 42. The errors that were read were on its mount. No other run had any.
+- 0.5.0 was not run, for lack of time, nor were the local disk and the floor on `hotdir` and `append`.
+
+These are all the runs, in order. *deb* is the newer commit's package, unpacked outside the checkout.
+
+### Beside 0.6.0 and 04b9ae2b
+
+| Round | Build | Load | A second | Median, ms | p99, ms | Longest, ms | Processor ms each | Missed | Stolen, % |
+|---|---|---|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 0.6.0 | peak | 1,070 | 5,671.3 | 15,493.5 | 19,627 | 29.572 | 13,344 | 0.2 |
+| 1 | 0.6.0 | flat out | 1,374 | 232.9 | 934.6 | 1,083 | 21.099 | 0 | 0.4 |
+| 1 | 0.6.0 | hotdir | 39,088 | 9.6 | 34.1 | 313 | 0.589 | 0 | 0.1 |
+| 1 | 0.6.0 | append | 27,268 | 17.3 | 35.1 | 105 | 0.644 | 0 | 0.1 |
+| 1 | 04b9ae2b | peak | 1,997 | 114.6 | 533.0 | 1,149 | 12.083 | 0 | 1.7 |
+| 1 | 04b9ae2b | flat out | 2,118 | 163.4 | 517.5 | 830 | 12.753 | 0 | 1.0 |
+| 1 | 04b9ae2b | hotdir | 53,397 | 4.7 | 59.8 | 278 | 0.482 | 0 | 0.5 |
+| 1 | 04b9ae2b | append | 33,804 | 13.6 | 30.3 | 102 | 0.512 | 0 | 0.3 |
+| 1 | a2169451 | peak | 2,017 | 53.1 | 262.2 | 636 | 11.449 | 0 | 0.8 |
+| 1 | a2169451 | flat out | 2,166 | 163.4 | 433.4 | 695 | 12.509 | 0 | 1.2 |
+| 1 | a2169451 | hotdir | 52,035 | 4.8 | 54.7 | 295 | 0.463 | 0 | 0.2 |
+| 1 | a2169451 | append | 32,987 | 12.5 | 32.1 | 108 | 0.515 | 0 | 0.6 |
+| 1 | a2169451 | kill-node | 1,975 | 44.5 | 408.5 | 935 | 11.459 | 0 | 0.3 |
+| 2 | 0.6.0 | peak | 980 | 6,383.1 | 16,437.0 | 21,447 | 31.024 | 15,393 | 1.6 |
+| 2 | 0.6.0 | flat out | 1,284 | 254.6 | 934.6 | 1,184 | 22.096 | 0 | 0.2 |
+| 2 | 0.6.0 | hotdir | 34,706 | 11.1 | 29.4 | 240 | 0.632 | 0 | 0.1 |
+| 2 | 0.6.0 | append | 28,984 | 16.3 | 33.1 | 99 | 0.610 | 0 | 0.0 |
+| 2 | 04b9ae2b | peak | 1,938 | 101.8 | 636.4 | 1,294 | 12.524 | 0 | 0.6 |
+| 2 | 04b9ae2b | flat out | 1,915 | 183.9 | 517.5 | 830 | 13.245 | 0 | 0.6 |
+| 2 | 04b9ae2b | hotdir | 56,725 | 4.7 | 54.7 | 270 | 0.459 | 0 | 0.0 |
+| 2 | 04b9ae2b | append | 39,060 | 11.8 | 26.9 | 102 | 0.445 | 0 | 0.1 |
+| 2 | a2169451 | peak | 1,986 | 58.1 | 408.5 | 1,332 | 11.665 | 0 | 1.1 |
+| 2 | a2169451 | flat out | 2,487 | 140.9 | 396.6 | 655 | 11.695 | 0 | 0.2 |
+| 2 | a2169451 | hotdir | 52,347 | 4.7 | 53.1 | 255 | 0.467 | 0 | 0.3 |
+| 2 | a2169451 | append | 35,501 | 12.1 | 29.4 | 111 | 0.502 | 0 | 0.2 |
+| 2 | a2169451 | kill-master | 2,006 | 53.1 | 322.5 | 855 | 11.482 | 0 | 0.7 |
+| 3 | 0.6.0 | peak | 1,080 | 5,345.8 | 15,493.5 | 19,627 | 29.162 | 12,858 | 0.4 |
+| 3 | 0.6.0 | flat out | 1,281 | 254.6 | 991.5 | 1,256 | 22.372 | 0 | 0.3 |
+| 3 | 0.6.0 | hotdir | 38,751 | 9.9 | 29.4 | 122 | 0.597 | 0 | 0.1 |
+| 3 | 0.6.0 | append | 29,673 | 15.8 | 32.1 | 105 | 0.593 | 0 | 0.1 |
+| 3 | 04b9ae2b | peak | 1,981 | 87.8 | 362.9 | 806 | 12.294 | 0 | 0.2 |
+| 3 | 04b9ae2b | flat out | 1,701 | 207.0 | 582.4 | 935 | 15.742 | 0 | 1.5 |
+| 3 | 04b9ae2b | hotdir | 42,550 | 5.0 | 61.6 | 1,294 | 0.591 | 0 | 1.9 |
+| 3 | 04b9ae2b | append | 25,172 | 17.8 | 39.5 | 129 | 0.686 | 0 | 1.2 |
+| 3 | a2169451 | peak | 1,994 | 533.0 | 3,749.4 | 9,374 | 14.634 | 0 | 1.4 |
+| 3 | a2169451 | flat out | 1,825 | 189.4 | 599.9 | 935 | 15.255 | 0 | 0.6 |
+| 3 | a2169451 | hotdir | 48,568 | 4.7 | 63.4 | 1,021 | 0.516 | 0 | 1.0 |
+| 3 | a2169451 | append | 23,166 | 16.3 | 48.6 | 108 | 0.685 | 0 | 2.2 |
+| 3 | a2169451 | kill-store | 1,622 | 2,138.2 | 9,373.8 | 14,179 | 15.728 | 3,043 | 1.0 |
+| 3 | deb | peak | 1,969 | 332.1 | 1,844.5 | 4,477 | 14.515 | 0 | 1.5 |
+
+### Beside the baseline, a local disk and the floor
+
+| Round | Build | Load | A second | Median, ms | p99, ms | Longest, ms | Processor ms each | Missed | Stolen, % |
+|---|---|---|--:|--:|--:|--:|--:|--:|--:|
+| 1 | local | flat out | 4,912 | 69.3 | 247.1 | 1,021 | 2.815 | 0 | 0.0 |
+| 1 | floor | flat out | 14,170 | 23.2 | 93.2 | 385 | 2.104 | 0 | 0.1 |
+| 1 | 9095360 | peak | 1,128 | 4,477.0 | 14,178.7 | 19,627 | 22.826 | 12,712 | 0.1 |
+| 1 | 9095360 | flat out | 1,064 | 313.1 | 1,591.0 | 2,268 | 20.987 | 0 | 0.1 |
+| 1 | 9095360 | hotdir | 8,466 | 44.5 | 54.7 | 201 | 1.326 | 0 | 0.0 |
+| 1 | 9095360 | append | 18,733 | 26.1 | 47.2 | 184 | 0.635 | 0 | 0.0 |
+| 1 | a2169451 | peak | 1,934 | 61.6 | 991.5 | 2,479 | 12.326 | 0 | 0.5 |
+| 1 | a2169451 | flat out | 2,093 | 173.3 | 459.7 | 675 | 12.766 | 0 | 1.4 |
+| 1 | a2169451 | hotdir | 51,451 | 4.8 | 50.1 | 342 | 0.479 | 0 | 1.6 |
+| 1 | a2169451 | append | 31,928 | 11.8 | 34.1 | 115 | 0.544 | 0 | 0.4 |
+| 1 | a2169451 | `bench render` | 1,786 | 1,016.1 | 4,257.2 | 10,830 | - | 0 | 1.2 |
+| 2 | local | flat out | 3,013 | 90.5 | 549.0 | 963 | 3.682 | 0 | 0.0 |
+| 2 | floor | flat out | 14,835 | 22.5 | 75.8 | 342 | 2.038 | 0 | 0.1 |
+| 2 | local | peak | 2,014 | 2.8 | 303.9 | 783 | 1.357 | 0 | 0.0 |
+| 2 | floor | peak | 2,004 | 3.1 | 7.1 | 36 | 2.317 | 0 | 0.0 |
+| 2 | 9095360 | peak | 1,156 | 4,220.0 | 13,765.8 | 19,055 | 22.521 | 12,050 | 0.0 |
+| 2 | 9095360 | flat out | 1,082 | 303.9 | 1,499.7 | 2,015 | 21.074 | 0 | 0.1 |
+| 2 | 9095360 | hotdir | 7,780 | 38.4 | 54.7 | 1,184 | 1.262 | 0 | 0.0 |
+| 2 | 9095360 | append | 18,028 | 26.9 | 47.2 | 201 | 0.672 | 0 | 0.0 |
+| 2 | a2169451 | peak | 2,002 | 43.2 | 262.2 | 549 | 11.889 | 0 | 0.1 |
+| 2 | a2169451 | flat out | 2,454 | 140.9 | 408.5 | 675 | 11.825 | 0 | 0.2 |
+| 2 | a2169451 | hotdir | 53,292 | 4.8 | 54.7 | 446 | 0.441 | 0 | 0.0 |
+| 2 | a2169451 | append | 40,398 | 9.9 | 26.9 | 93 | 0.457 | 0 | 0.0 |
+| 3 | local | flat out | 2,464 | 145.2 | 582.4 | 907 | 3.947 | 0 | 0.0 |
+| 3 | floor | flat out | 14,884 | 21.3 | 80.4 | 397 | 2.029 | 0 | 0.1 |
+| 3 | 9095360 | peak | 1,112 | 4,477.0 | 14,604.1 | 19,627 | 22.860 | 12,921 | 0.0 |
+| 3 | 9095360 | flat out | 1,064 | 313.1 | 1,544.7 | 1,900 | 21.067 | 0 | 0.1 |
+| 3 | 9095360 | hotdir | 9,896 | 38.4 | 45.8 | 145 | 1.215 | 0 | 0.0 |
+| 3 | 9095360 | append | 20,830 | 23.9 | 41.9 | 163 | 0.597 | 0 | 0.0 |
+| 3 | a2169451 | peak | 1,984 | 47.2 | 239.9 | 636 | 12.038 | 0 | 0.1 |
+| 3 | a2169451 | flat out | 2,462 | 145.2 | 433.4 | 582 | 11.963 | 0 | 0.2 |
+| 3 | a2169451 | hotdir | 54,274 | 4.8 | 44.5 | 488 | 0.452 | 0 | 0.0 |
+| 3 | a2169451 | append | 37,319 | 11.1 | 28.6 | 85 | 0.496 | 0 | 0.0 |
+
+### A trial of the method
+
+This was of 8b71226f, whose counts were stale, on a third machine whose memory had not been touched. Its peak was that machine's first heavy run.
+
+| Round | Build | Load | A second | Median, ms | p99, ms | Longest, ms | Processor ms each | Missed | Stolen, % |
+|---|---|---|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 9095360 | hotdir | 8,278 | 45.8 | 58.1 | 159 | 1.419 | 0 | 0.1 |
+| 1 | 9095360 | append | 14,883 | 32.1 | 58.1 | 207 | 0.753 | 0 | 0.7 |
+| 1 | deb | peak | 1,715 | 991.5 | 6,383.1 | 10,243 | 15.868 | 1,798 | 4.6 |
+| 2 | local | flat out | 3,181 | 108.0 | 433.4 | 675 | 3.241 | 0 | 0.4 |
+| 2 | 8b71226f | `bench render` | 1,477 | 2,868.9 | 12,725.5 | 18,790 | - | 0 | 1.9 |
+| 3 | floor | flat out | 8,340 | 38.4 | 149.5 | 855 | 3.390 | 0 | 0.3 |
+| 3 | 8b71226f | append | 32,105 | 12.5 | 33.1 | 108 | 0.550 | 0 | 0.2 |
