@@ -15,6 +15,19 @@ functions were replaced: `mkfs` makes a volume, the check is `fsck`, and both it
 `kill -9` of the node and of a store that loses unflushed writes. That let 64 crash tests run and pass. In them the suite's `syncfs`
 became an `fsync` of every file, since the mount did not yet [hear of `syncfs`](hearing-of-syncfs.md).
 
+## At a2169451
+
+The guided release build, in the rig below, with six tests at a time on eight shared cores. pjdfstest passed its 8,798 checks, and `fsck` was clean.
+
+| xfstests | Count | Which |
+|---|---|---|
+| Passed | 272 | 62 are crash tests |
+| Passed without dropping caches | 12 | |
+| Failed | 13 | The 12 below, and 705, which had not been reached. It counts extents, and the volume has no `FIEMAP` |
+| Ran out of 150 s | 18 | 027, 069, 074, 077, 089, 127, 204, 208, 311, 363, 371, 416, 438, 449, 521, 522, 551 and 616 |
+
+The other 500 had been left out, or had skipped themselves, at 48a6c50f.
+
 ## At 48a6c50f
 
 No regression was found. The rig was written again as at ed48f36f, and used the `quick` build. Three to five tests ran at a time on three cores, with the machine's load at 50 to 130.

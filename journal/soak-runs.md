@@ -4,6 +4,20 @@ topic = "proof"
 
 # The soak runs
 
+## At a2169451
+
+The guided release build, from fresh seeds, after the last change of code. The soak had eight cores and the races four, on a machine whose load reached 210.
+No run lost synced data, read old data or left an unclean volume.
+
+| What | Minutes | Runs | Faults | Calls | Failed |
+|---|---|---|---|---|---|
+| `audit soak`, with 3, 4 or 8 nodes | 31 | 9 | 116 | 22.8 million | **1** |
+| `audit races` | 10 | 5,274 | 0 | 1.5 million | **1** |
+
+**In the failed soak** (`any`, seed 3082069062, 4 nodes, `bounce`) a read waited 4.09 s, 22 s after a master's link had begun to drop large packets. That fits [a known bug](bugs/poor-links-are-not-graded.md), and was not traced.
+
+**In the failed race** (seed 3557163497, `defer`) a zeroing gave `EBUSY`. It looks like [the punch's](bugs/punch-beside-faults-gives-ebusy.md), and was not traced either.
+
 ## At 48a6c50f
 
 The `quick` build ran on three cores, which other tests used too, from fresh seeds.
