@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "lost-data"
 issue = "**A disk can go back unseen by as long as every master was away,** if all nodes then crash. It can also go back by as long as etcd was away, if the masters that have notes start after the first node. Replicate synchronously, and start every master before the nodes."
 no_test_yet = "Throwaway scripts showed it on the store and on a device. A test needs only `going_back.py`, and the masters killed before the copy."
@@ -25,7 +25,10 @@ The node mounted the copy after 7 s, and confirmed a new sync there. It ended wh
 Both bounds rest on the masters: they write the notes, and they alone tell etcd. But a node that has its locks [syncs without them](../../tests/bugs/stuck/sync-needs-a-master.py).
 A joining node [waits only 3 s](../noting-the-disks-marks.md#wrong-guesses) for a master that is away, since one is promised to be enough.
 
-## Why it stays
+## Why it is no limit
 
-[The proof for a replica](recent-replica-of-disk-believed.md#why-no-fix-is-possible) holds for any length of time in which nothing else durable hears of the disk. A bound would need syncs to fail, or joins to wait, for lack of a master.
-The finder argued that, and nobody else has checked it. The manual now states the condition.
+Its finder took it for one, by [the proof for a replica](recent-replica-of-disk-believed.md#why-no-fix-is-possible). A second model read that argument, and found that it does not hold. Nothing below has been built.
+
+- While the masters are away and etcd works, nodes could tell etcd their marks in the background, so that no sync waits.
+- If the masters with notes come late, those notes are durable, so the two histories differ. A master without notes could hold joins back, at the cost of P88 and P143.
+- With both away, the histories are alike only if syncs must succeed. That is this project's promise, and an error within 30 s would meet the brief.
