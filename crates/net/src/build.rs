@@ -9,10 +9,13 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 /// Raise `newest` with a release's first new message. Raise `oldest` only in a later release than that.
-const LEVELS: Levels = Levels { oldest: 15, newest: LEVEL_OF_0_7 };
+const LEVELS: Levels = Levels { oldest: 15, newest: LEVEL_OF_0_8 };
 
 /// What release 0.6.0 cannot understand may be sent once the view has this level.
 pub const LEVEL_OF_0_7: u16 = 16;
+
+/// What release 0.7.0 cannot understand may be sent once the view has this level.
+pub const LEVEL_OF_0_8: u16 = 17;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[repr(C)]

@@ -24,7 +24,7 @@ mod tls;
 mod transport;
 mod verifier;
 
-pub use build::{Build, LEVEL_OF_0_7, Levels, Release, WrongLevel};
+pub use build::{Build, LEVEL_OF_0_7, LEVEL_OF_0_8, Levels, Release, WrongLevel};
 pub use certificates::{Authority, CertificateError, Credentials, Role, Serial};
 pub use connection::{
     Connection, FrameSink, FrameSource, Listener, MAX_FRAME_BYTES, Network, Receiver, Sender,
