@@ -105,7 +105,10 @@ impl Leftovers {
         if has_open_files && self.has_power_switch.get() {
             return self.give_up_proof("programs have files open");
         }
-        self.proof.get(Word::Member).inspect(|&member| self.proof.note_clean(member));
+        if let Some(member) = self.proof.get(Word::Member).filter(|_| !self.has_unreachable_cache())
+        {
+            self.proof.note_clean(member);
+        }
         if !are_holders_dead {
             self.give_up_proof("some programs that held locks may be alive");
         }

@@ -68,12 +68,22 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
     let mut interrupt = signal(SignalKind::interrupt()).map_err(MountError::Signals)?;
     // At a shutdown, systemd sends this to a login's processes just after `SIGTERM`.
     let mut hangup = signal(SignalKind::hangup()).map_err(MountError::Signals)?;
+    let buffer_bytes = settings.filesystem.memory_bytes / BUFFER_SHARE;
+    let mut mount = Mount::prepare(
+        settings.mount.clone(),
+        settings.member.ip,
+        settings.member.origin.map(|it| (settings.cluster_id, it)),
+        buffer_bytes,
+    )
+    .await?;
+    let succession = Rc::clone(&mount.succession);
     let stop = async move {
         tokio::select! {
             biased;
             _ = hangup.recv() => {}
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
+            () = succession.withdrawn() => {}
         }
     };
     let (stop, ip) = (stop.shared(), settings.member.ip);
@@ -86,14 +96,6 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
     };
     let stop_joining = stop_joining.shared();
 
-    let buffer_bytes = settings.filesystem.memory_bytes / BUFFER_SHARE;
-    let mut mount = Mount::prepare(
-        settings.mount.clone(),
-        settings.member.ip,
-        settings.member.origin.map(|it| (settings.cluster_id, it)),
-        buffer_bytes,
-    )
-    .await?;
     settings.member.sentry = mount.cache().gateway.link.sentry();
     if let Some(server) = settings.file_server {
         mount.cache().gateway.callers.file_server.get_or_init(|| server);

@@ -209,6 +209,7 @@ async fn supervise_over(
         reports,
         forced: forced.fuse(),
         switch,
+        device: Some(device.clone()),
         proof: Some(Rc::clone(&proof)),
         holders: Rc::clone(&holders),
     };
@@ -258,6 +259,7 @@ pub fn in_this_process(
         reports,
         forced: Fuse::terminated(),
         switch: None,
+        device: None,
         proof: None,
         holders: Rc::default(),
     };
@@ -285,7 +287,8 @@ struct Supervisor {
     forced: Fuse<LocalBoxFuture<'static, ()>>,
     /// Until it has been used. The simulator has none.
     switch: Option<(AbortSwitch, Device)>,
-    /// Nor has it this.
+    /// Nor has it these.
+    device: Option<Device>,
     proof: Option<Rc<Proof>>,
     holders: Rc<Holders>,
 }
@@ -328,6 +331,7 @@ impl Supervisor {
         let (mut hiding, mut hidden_early) = (Fuse::terminated(), FxHashSet::default());
         let clean_by = self.board.has_watchdog().then(|| now() + feeder::LONGEST_LAPSE);
         let (mut is_patient, mut release_at) = (self.board.is_hard(), now());
+        let mut is_emptied = false;
         self.report(Report::Covering);
         loop {
             match order.take() {
@@ -377,13 +381,12 @@ impl Supervisor {
             let is_idle = hiding.is_terminated() && killing.is_terminated();
             let is_clean =
                 (must_hide || is_told) && cover.purge.is_done() && hide_at.is_none() && is_idle;
-            if let Some((proof, member)) = self.proof.as_ref().zip(asked_about)
-                && is_clean
-                && has_searched
-            {
-                proof.note_clean(member);
-            }
-            if is_clean && must_hide && has_searched {
+            // Nothing gets into the kernel during a cover, so a later abort does not undo this.
+            is_emptied = is_emptied || is_clean && must_hide && !self.is_cache_out_of_reach();
+            if is_emptied && is_clean && has_searched {
+                if let Some((proof, member)) = self.proof.as_ref().zip(asked_about) {
+                    proof.note_clean(member);
+                }
                 self.board.set_clean(true);
             }
             if is_patient && now() >= release_at {
@@ -460,6 +463,13 @@ impl Supervisor {
         }
         cover.refuse(error, &self.board);
         self.report(Report::Refused);
+    }
+
+    /// After an abort every notification fails at once, so a purge ends with nothing dropped.
+    /// An unmount ends the connection too, but takes the cache with it.
+    fn is_cache_out_of_reach(&self) -> bool {
+        self.device.as_ref().is_some_and(|device| !device.is_connected())
+            && !self.switch.as_ref().is_some_and(|(switch, _)| switch.has_gone())
     }
 
     fn member_if(&self, word: Word) -> Option<Incarnation> {

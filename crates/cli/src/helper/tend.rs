@@ -2,9 +2,10 @@
 //! no service manager to start another, the machine would be out of the farm until morning.
 
 use std::ffi::OsString;
+use std::io::Read;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, ExitStatus};
+use std::process::{Command, ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -18,6 +19,8 @@ use super::Files;
 use super::options::Options;
 use crate::local::process::{Process, State};
 
+/// Set for each node but the first. It is no flag, since an earlier release would refuse that.
+pub const RESTART: &str = "GLOCKWORKS_IS_RESTART";
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
@@ -74,10 +77,15 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         let mut stop = signal(SignalKind::terminate())?;
         // It comes with `SIGTERM` at a shutdown, and must not end this before the node has left.
         let _ignored = signal(SignalKind::hangup())?;
-        let mut pause = RESTART_PAUSE;
+        std::thread::Builder::new().spawn(stop_unless_confirmed)?;
+        let (mut pause, mut is_restart) = (RESTART_PAUSE, false);
         loop {
             let mut node = Command::new(&program);
             node.arg0("glockworks").arg("mount").args(flags).args(flags_for(restrictions));
+            node.stdin(Stdio::null());
+            if std::mem::replace(&mut is_restart, true) {
+                node.env(RESTART, "1");
+            }
             let began = std::time::Instant::now();
             let (status, was_stopped) =
                 run_node(node.arg(mount_point), mount_point, &mut stop).await?;
@@ -106,6 +114,15 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             }
         }
     })
+}
+
+/// The helper sends a byte when it has done. If it ends before that, `mount` has failed, and has told
+/// umount(8) nothing of this node.
+fn stop_unless_confirmed() {
+    if std::io::stdin().read_exact(&mut [0]).is_err() {
+        tracing::warn!("the command that began this mount has ended before it; stopping");
+        kill(Pid::this(), Signal::SIGTERM).expect("a process may signal itself");
+    }
 }
 
 /// Passes on a request to stop, and says whether there was one.

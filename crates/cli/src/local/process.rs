@@ -41,14 +41,15 @@ impl Process {
     }
 
     /// Starts `command` in a session of its own, so that it survives the terminal.
-    pub fn detach(command: Command, log: File) -> io::Result<Self> {
+    pub fn detach(mut command: Command, log: File) -> io::Result<Self> {
+        command.stdin(Stdio::null());
         Self::start(command, log, true)
     }
 
-    /// The same, but it may stay in this process's session and group.
+    /// The same, but it keeps its input, and may stay in this process's session and group.
     #[allow(unsafe_code)]
     pub fn start(mut command: Command, log: File, leaves_session: bool) -> io::Result<Self> {
-        command.current_dir("/").stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        command.current_dir("/").stdout(log.try_clone()?).stderr(log);
         // SAFETY: between fork and exec this makes two system calls and allocates nothing.
         unsafe {
             command.pre_exec(move || {

@@ -135,6 +135,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
                     no_exec: arguments.no_exec,
                     no_atime: arguments.no_atime,
                 },
+                is_restart: std::env::var_os(crate::helper::tend::RESTART).is_some(),
                 on_mounted: announce,
                 supervisor_arguments: vec!["supervise".into()],
             },

@@ -134,6 +134,7 @@ async fn serve(config: &Config, name: &str, mount_point: &Path) -> Result<()> {
             mount_point: mount_point.to_owned(),
             source: format!("glockworks@{name}"),
             restrictions: Restrictions { read_only: true, no_exec: false, no_atime: true },
+            is_restart: false,
             on_mounted: || println!(),
             supervisor_arguments: vec!["supervise".into()],
         },

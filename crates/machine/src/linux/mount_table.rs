@@ -127,9 +127,7 @@ fn attach(root: &OwnedFd, path: &Path, predecessor: Option<u64>) -> io::Result<(
     let attach = |how| {
         move_mount(root, "", rustix::fs::CWD, path, how | MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)
     };
-    // While we were joining, an operator may have unmounted it, or a neighbour replaced it.
-    let is_dead = |it: &u64| predecessor.is_some_and(|last| last == *it || is_anonymous(*it));
-    let dead_on_top = || connection_at(path).map(|top| top.filter(is_dead));
+    let dead_on_top = || dead_mount_at(path, predecessor);
     if dead_on_top()?.is_none() {
         return Ok(attach(MoveMountFlags::empty())?);
     }
@@ -141,6 +139,13 @@ fn attach(root: &OwnedFd, path: &Path, predecessor: Option<u64>) -> io::Result<(
         detach(path, dead)?;
     }
     Ok(())
+}
+
+/// The `predecessor`'s mount, or the placeholder that a neighbour has put in its place. An operator
+/// may have unmounted either.
+pub fn dead_mount_at(path: &Path, predecessor: Option<u64>) -> io::Result<Option<u64>> {
+    let is_dead = |it: &u64| predecessor.is_some_and(|last| last == *it || is_anonymous(*it));
+    Ok(connection_at(path)?.filter(is_dead))
 }
 
 /// The root of a new mount, which is not attached anywhere yet.
@@ -224,7 +229,7 @@ pub fn connection_at(path: &Path) -> io::Result<Option<u64>> {
 }
 
 fn connections_at(path: &Path) -> io::Result<Vec<u64>> {
-    Ok(fields_at(path, 2)?.iter().filter_map(|device| parse_device(device)).collect())
+    Ok(lines_at(path)?.iter().filter_map(|fields| parse_device(&fields[2])).collect())
 }
 
 fn parse_device(device: &str) -> Option<u64> {
@@ -247,8 +252,10 @@ pub fn type_of(connection: u64) -> &'static str {
 
 /// Those in force at `path`, if the topmost mount there is one of ours.
 pub fn restrictions_at(path: &Path) -> io::Result<Option<Restrictions>> {
-    Ok(fields_at(path, 5)?.first().map(|options| {
-        let has = |wanted| options.split(',').any(|option| option == wanted);
+    Ok(lines_at(path)?.first().map(|fields| {
+        // A remount through a bind shows only in the file system's own options.
+        let options = [&fields[5], &fields[fields.len() - 1]];
+        let has = |wanted| options.iter().flat_map(|it| it.split(',')).any(|it| it == wanted);
         Restrictions { read_only: has("ro"), no_exec: has("noexec"), no_atime: has("noatime") }
     }))
 }
@@ -299,8 +306,8 @@ fn make_placeholder(source: &OsStr, restrictions: Restrictions) -> io::Result<Ow
     Ok(fsmount(filesystem, FsMountFlags::FSMOUNT_CLOEXEC, restrictions.attributes())?)
 }
 
-/// A field of each mount at `path`, from the top down to the first that is not ours.
-fn fields_at(path: &Path, position: usize) -> io::Result<Vec<String>> {
+/// The fields of each mount at `path`, from the top down to the first that is not ours.
+fn lines_at(path: &Path) -> io::Result<Vec<Vec<String>>> {
     // A command that is run without root's rights must make do with the shared one.
     let table =
         procfs::read("self/mountinfo").or_else(|_| std::fs::read("/proc/self/mountinfo"))?;
@@ -315,7 +322,7 @@ fn fields_at(path: &Path, position: usize) -> io::Result<Vec<String>> {
     let stack = std::iter::successors(topmost, |it| mounts.iter().find(|by| by[own] == it[parent]));
     Ok(stack
         .take_while(|fields| TYPES.iter().any(|name| fields.contains(&name.as_bytes())))
-        .map(|fields| String::from_utf8_lossy(fields[position]).into_owned())
+        .map(|fields| fields.iter().map(|it| String::from_utf8_lossy(it).into_owned()).collect())
         .collect())
 }
 

@@ -137,8 +137,12 @@ impl<F: Operations> OpenFiles<F> {
     async fn open_and_claim(self: &Rc<Self>, handle: u64, inode: InodeId) -> Outcome {
         let file = self.cx.filesystem.open(Credentials::ROOT, inode, Rights::NONE).await?;
         self.pass_over_own_deaths(inode, file.losses);
-        // This needs requests to be served, which they may not be yet, so it must not be waited for.
+        // These need requests to be served, which they may not be yet, so they must not be waited for.
         drop(self.upper.follow_growth(inode, file.size));
+        // No truncate was told to a node that was out. A file that is only read has its end hidden.
+        if self.handles.borrow().is_writable(inode) {
+            drop(self.upper.review_size(inode));
+        }
         // Another node may have begun to run or to write the file meanwhile.
         let claimed = async {
             self.outwait_brief_writers(handle).await;

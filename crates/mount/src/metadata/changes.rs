@@ -11,6 +11,7 @@ use glockworks_fs::interface::InodeId;
 use glockworks_runtime::now;
 
 use super::names::NameCache;
+use super::news::Subject;
 use super::timeouts::{Given, Names};
 use crate::callers::replies::Reply;
 use crate::callers::watches::Caller;
@@ -103,6 +104,7 @@ impl NameCache {
     /// Makes the next walk through each ask for its attributes, which is what can be held back.
     fn directories_changed(&self, places: &[Place]) {
         for &place in places {
+            self.news.note(Subject::Name(place));
             // It is more than a place to search, then.
             self.let_absences_lapse(place.0);
             self.forget_name(place);

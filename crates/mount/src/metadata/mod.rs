@@ -7,6 +7,7 @@ mod familiarity;
 mod installs;
 pub(crate) mod lapses;
 pub(crate) mod names;
+pub(crate) mod news;
 pub(crate) mod protections;
 mod receipts;
 mod removed;

@@ -10,6 +10,7 @@ use rustc_hash::FxBuildHasher;
 use super::errands::Errands;
 use super::familiarity::Familiarity;
 use super::lapses::Overtaken;
+use super::news::News;
 use super::protections::Protections;
 use super::receipts::Receipts;
 use super::removed::{Holds, LateRenames};
@@ -34,6 +35,7 @@ pub struct NameCache {
     pub tree: RefCell<Tree>,
     pub moves: RefCell<Errands>,
     pub recalls: Recalls,
+    pub news: News,
 }
 
 /// Counts the recalls of names and attributes, so that a caller can tell that there was none.
@@ -94,6 +96,7 @@ impl NameCache {
             tree,
             moves,
             recalls,
+            news: News::default(),
         })
     }
 

@@ -163,6 +163,11 @@ impl NameCache {
         self.receipts.awaited.borrow().values().any(|it| it.describes == Some(inode))
     }
 
+    /// Whether any reply with a timeout for these attributes may not have been taken in yet.
+    pub(super) fn may_yet_be_timed(&self, inode: InodeId) -> bool {
+        self.receipts.awaited.borrow().values().any(|it| it.has_attributes_of(inode))
+    }
+
     /// Whether a lookup's reply with a timeout for these attributes may not have been taken in yet.
     pub(crate) fn may_arrive_with_attributes(&self, inode: InodeId) -> bool {
         let brings_it =

@@ -81,11 +81,12 @@ impl Follower {
         let node = self.gateway.node_of(inode);
         let Some(lookups) = self.names.protections.borrow().lookups(inode) else { return false };
         // A live directory is held by each name that is cached in it. Its removal is announced.
-        if self.names.tree.borrow().is_alive(inode)
-            || self.gateway.machine.prune(node).is_err()
-            || self.gateway.machine.invalidate_attributes(node).is_err()
-        {
+        if self.names.tree.borrow().is_alive(inode) || self.gateway.machine.prune(node).is_err() {
             return false;
+        }
+        // A lookup may be about to bring it in, and `O_PATH` sends no request after that.
+        if self.gateway.machine.invalidate_attributes(node).is_err() {
+            return self.names.may_yet_be_described(inode);
         }
         let mut holds = self.holds.all.borrow_mut();
         let hold = holds.entry(inode).or_insert(Hold::Since(now()));

@@ -16,6 +16,7 @@ use super::absences::Absences;
 use super::changes::{Place, Unseen};
 use super::lapses::Lapse;
 use super::names::NameCache;
+use super::news::{Stamp, Subject};
 use super::receipts::Answer;
 use crate::barriers::guards::{Guard, start_guard};
 use crate::callers::watches::{Caller, USUAL_RECEIPT};
@@ -124,11 +125,19 @@ fn with_margin(keep_for: Duration) -> Duration {
 
 impl NameCache {
     /// Notes that `caller` is being given attributes, and returns the timeout to give with them.
+    /// There is none if they have changed, or their lock has left, `since` the request came.
     ///
     /// The request must be a lookup or a `GETATTR`. The kernel takes in any other reply however late.
-    pub fn give_attributes(&self, of: Protection, keep_for: Duration, caller: Caller) -> Duration {
+    pub fn give_attributes(
+        &self,
+        of: Protection,
+        keep_for: Duration,
+        since: Stamp,
+        caller: Caller,
+    ) -> Duration {
         let (inode, timeout) = (of.inode, with_margin(keep_for));
         if timeout.is_zero()
+            || self.news.has_any(Subject::Attributes(inode), since)
             || !self.protections.borrow().is_in_place(of)
             || self.guard_of(inode, caller.thread).is_some()
             || self.records.existing(inode, |cached| cached.withholds_attributes()) == Some(true)
@@ -151,9 +160,12 @@ impl NameCache {
         (directory, name): Place,
         child: Option<InodeId>,
         keep_for: Duration,
+        since: Stamp,
         caller: Caller,
     ) -> Duration {
         if keep_for.is_zero()
+            || self.news.has_any(Subject::Name((directory, name)), since)
+            || self.news.has_any(Subject::NamesIn(directory), since)
             || self.records.existing(directory, |cached| cached.withheld > 0) == Some(true)
         {
             return Duration::ZERO;
@@ -310,9 +322,11 @@ impl NameCache {
 
     /// This mount has changed the inode in a way that the kernel does not fully account for.
     pub fn attributes_changed(&self, inode: InodeId) {
+        self.news.note(Subject::Attributes(inode));
         self.void_lookups_of(inode);
         let given = self.records.existing(inode, |cached| cached.attributes).flatten();
-        if given.is_some_and(|given| given.may_be_cached(now())) {
+        // A straggler's timeout has not begun, however old its record is.
+        if given.is_some_and(|given| given.may_be_cached(now())) || self.may_yet_be_timed(inode) {
             self.gateway.expire_attributes(inode);
         }
     }
@@ -331,6 +345,8 @@ impl NameCache {
     }
 
     pub(crate) fn take_back_metadata(&self, inode: InodeId) -> LocalBoxFuture<'static, ()> {
+        self.news.note(Subject::Attributes(inode));
+        self.news.note(Subject::NamesIn(inode));
         self.void_lookups_of(inode);
         self.recalls.count(inode);
         let mut awaited =

@@ -17,6 +17,7 @@ use rustc_hash::FxHashMap;
 use super::Names;
 use crate::callers::call::{Call, Failure, Outcome};
 use crate::callers::watches::SystemCall;
+use crate::metadata::news::Stamp;
 
 const LOOK_AGAIN: Duration = Duration::from_millis(1);
 /// The kernel turns every other error of a search into `ESTALE`, which says that the directory has gone.
@@ -97,8 +98,8 @@ impl<F: Operations> Names<F> {
     }
 
     /// Any other lookup. It is the last step of its thread's search for a directory's name.
-    pub(crate) async fn look_up_name(&self, call: &mut Call) -> Outcome {
-        let outcome = self.look_up_with_care(call).await;
+    pub(crate) async fn look_up_name(&self, call: &mut Call, since: Stamp) -> Outcome {
+        let outcome = self.look_up_with_care(call, since).await;
         self.paths.walks.seekers.borrow_mut().remove(&call.thread());
         outcome
     }

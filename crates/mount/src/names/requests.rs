@@ -23,6 +23,7 @@ use crate::callers::call::{Call, Outcome};
 use crate::callers::watches::{Caller, SystemCall};
 use crate::metadata::changes::Place;
 use crate::metadata::lapses::Lapsed;
+use crate::metadata::news::Stamp;
 use crate::pages::sizes::Bounds;
 
 /// A listed entry with a short name.
@@ -55,9 +56,9 @@ pub(crate) async fn hold_if_walking(call: &Call, expiry: Guard) -> Outcome {
 
 impl<F: Operations> Names<F> {
     /// A lookup that fails can discard an entry too. Which errors do that depends on the kernel.
-    pub(crate) async fn look_up_with_care(&self, call: &mut Call) -> Outcome {
+    pub(crate) async fn look_up_with_care(&self, call: &mut Call, since: Stamp) -> Outcome {
         let name = call.request.clone().take_name()?;
-        let outcome = self.look_up(call).await;
+        let outcome = self.look_up(call, since).await;
         if outcome.is_err() {
             if self.paths.is_own(call) {
                 return Err(LEAVES_THE_ENTRY.into());
@@ -142,8 +143,10 @@ impl<F: Operations> Names<F> {
 
     fn new_link(&self, call: &Call, name: &Bytes, entry: &Entry) -> EntryOut {
         let child = Some(entry.value.value.inode);
+        // The kernel has the directory locked, so the only change here is this call's own.
+        let (names, place) = (&self.metadata.names, (call.inode, name));
         let timeout =
-            self.metadata.names.give_name((call.inode, name), child, entry.keep_for, call.caller());
+            names.give_name(place, child, entry.keep_for, names.news.stamp(), call.caller());
         self.entry(call, &entry.value.value, timeout)
     }
 
@@ -167,7 +170,7 @@ impl<F: Operations> Names<F> {
         outcome
     }
 
-    pub(super) async fn look_up(&self, call: &mut Call) -> Outcome {
+    pub(super) async fn look_up(&self, call: &mut Call, since: Stamp) -> Outcome {
         let name = call.request.take_name()?;
         let (thread, place) = (call.thread(), (call.inode, &name));
         if self.paths.walks.trails.borrow_mut().is_refused(thread, place) {
@@ -276,6 +279,7 @@ impl<F: Operations> Names<F> {
                             place,
                             None,
                             found.keep_for,
+                            since,
                             call.caller(),
                         ),
                     };
@@ -297,7 +301,8 @@ impl<F: Operations> Names<F> {
             let caller = Caller { may_block: self.pages.has_pages(inode), ..call.caller() };
             let may_keep = !found.keep_for.is_zero() && self.may_cache_name(place, inode);
             let keep_for = if may_keep { found.keep_for } else { Duration::ZERO };
-            let name_timeout = self.metadata.names.give_name(place, Some(inode), keep_for, caller);
+            let name_timeout =
+                self.metadata.names.give_name(place, Some(inode), keep_for, since, caller);
             let size = attributes.value.size;
             self.gate.admit_unseen(&mut attributes.value);
             if self.gate.would_drop_pages(&attributes) {
@@ -306,8 +311,12 @@ impl<F: Operations> Names<F> {
             let mut entry = self.entry(call, &attributes.value, name_timeout);
             if self.may_spare_stat(call, &Attributes { size, ..attributes.value }) {
                 let protection = (&attributes.value).into();
-                let timeout =
-                    self.metadata.names.give_attributes(protection, attributes.keep_for, caller);
+                let timeout = self.metadata.names.give_attributes(
+                    protection,
+                    attributes.keep_for,
+                    since,
+                    caller,
+                );
                 entry.attributes_seconds = timeout.as_secs();
                 entry.attributes_nanoseconds = timeout.subsec_nanos();
             }

@@ -17,7 +17,7 @@ use super::punches::{Phase, Punch};
 use super::sizes::Effect;
 use super::sizes::gate::LONGEST_HOLD;
 use crate::admission::deadlines::in_time;
-use crate::callers::call::{Call, Outcome};
+use crate::callers::call::{Call, Failure, Outcome};
 use crate::callers::detentions::Detained;
 
 /// For a thread that is using a page to ask for it again, once it has been recalled.
@@ -60,10 +60,12 @@ impl<F: Operations> FileData<F> {
         // A large allocation may take minutes, and the kernel lets no caller go before its answer.
         let hold = tokio::select! {
             biased;
-            hold = self.cx.filesystem.change_space(inode, bytes.clone(), change) => hold?,
-            () = self.gateway.callers.await_kill(thread) => return Err(Errno::EINTR.into()),
+            hold = self.cx.filesystem.change_space(inode, bytes.clone(), change) => hold.map_err(Failure::from),
+            () = self.gateway.callers.await_kill(thread) => Err(Errno::EINTR.into()),
         };
-        let Some(hold) = hold else {
+        // Unless the size changes, the kernel would believe an earlier reply that it takes in later.
+        self.metadata.names.attributes_changed(inode);
+        let Some(hold) = hold? else {
             commit().await?;
             admit_size().await?;
             return call.reply(&());

@@ -156,7 +156,8 @@ impl<F: Operations> Session<F> {
         call.reply(&())
     }
 
-    /// A list can change the mode, which the reply does not carry. So can a call that has failed.
+    /// The reply carries neither the new time of change, nor the mode that a list can change. A call
+    /// that has failed may have changed them too.
     async fn change_extended(
         &self,
         call: &Call,
@@ -169,8 +170,8 @@ impl<F: Operations> Session<F> {
             if !now.is_ok_and(|now| self.metadata.protections.borrow().is_in_place(now)) {
                 self.metadata.protections.borrow_mut().require_install(call.inode);
             }
-            self.metadata.names.attributes_changed(call.inode);
         }
+        self.metadata.names.attributes_changed(call.inode);
         outcome
     }
 }

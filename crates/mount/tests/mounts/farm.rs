@@ -148,6 +148,7 @@ async fn prepare(path: &Path) -> Mount {
     let supervisor_arguments = vec!["supervise".into()];
     let settings = MountSettings {
         restrictions: Default::default(),
+        is_restart: false,
         on_mounted: || (),
         mount_point: path.into(),
         source: "glockworks".into(),

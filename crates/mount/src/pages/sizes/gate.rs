@@ -113,11 +113,16 @@ impl<F: Operations> SizeGate<F> {
 
     /// Ends when the file may be given another handle. A write through it must not overtake the
     /// file's creation, and a hold that was taken for read-only fills could not serve writable ones.
-    /// A handle must find the kernel's size no less than the file's, which is `size`.
+    /// A handle must find the kernel's size to be the file's, which is `size`.
     pub(crate) async fn admit_open(&self, inode: InodeId, access: Access, size: u64) -> Outcome {
         self.raise_for_a_caller(inode, size).await?;
-        // The kernel would place an append at a hidden end.
-        if access != Access::Read && self.sizes.may_hide_end(inode, size) {
+        let must_lower = match self.sizes.may_hide_end(inode, size) {
+            // The kernel would place an append there.
+            true => access != Access::Read,
+            // Until now this node was no watcher, and so was told of no truncate.
+            false => self.may_be_too_great(inode, size),
+        };
+        if must_lower {
             let attributes = Box::pin(self.cx.filesystem.attributes(inode)).await?.value;
             Box::pin(self.admit_shown(&attributes)).await?;
         }

@@ -1,0 +1,98 @@
+//! What a new node owes to the dead mount whose place it takes.
+//!
+//! It may wait to join for any length of time, and the operator may remount or unmount the dead one
+//! meanwhile. So a node that was started by nobody's order goes by that mount as it is at the swap.
+
+use std::cell::Cell;
+use std::future::pending;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use glockworks_machine::linux::{blocking, mount_table};
+use glockworks_runtime::{now, sleep, timeout};
+use nix::errno::Errno;
+
+use crate::Restrictions;
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(20);
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+/// Time for the supervisor of a daemon that has just died to free its mount.
+pub const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mandate {
+    /// It mounts, whatever becomes of the dead mount.
+    Ordered,
+    /// It mounts only in the dead mount's place.
+    Inherited,
+    /// That mount has been seen to be gone. Its number may be another's by now.
+    Withdrawn,
+}
+
+pub struct Succession {
+    mount_point: PathBuf,
+    /// The connection of a dead mount, which stays until the new one is ready to take its place.
+    pub predecessor: Option<u64>,
+    mandate: Cell<Mandate>,
+}
+
+impl Succession {
+    pub async fn begin(mount_point: &Path, is_restart: bool) -> io::Result<Self> {
+        Ok(Self {
+            mount_point: mount_point.into(),
+            predecessor: dead_predecessor(mount_point).await?,
+            mandate: Cell::new(if is_restart { Mandate::Inherited } else { Mandate::Ordered }),
+        })
+    }
+
+    /// Ends if the node is no longer to mount.
+    pub async fn withdrawn(&self) {
+        while self.mandate.get() == Mandate::Inherited {
+            let _looked_at_again = self.review();
+            sleep(LOOK_INTERVAL).await;
+        }
+        if self.mandate.get() == Mandate::Ordered {
+            pending::<()>().await;
+        }
+        tracing::warn!("the dead mount has been unmounted; stopping");
+    }
+
+    /// Call once, just before the swap. Returns the restrictions of the new mount.
+    pub fn conclude(&self, ordered: Restrictions) -> io::Result<Restrictions> {
+        self.review()?;
+        let restrictions = match self.mandate.replace(Mandate::Ordered) {
+            Mandate::Ordered => Some(ordered),
+            Mandate::Inherited => mount_table::restrictions_at(&self.mount_point)?,
+            Mandate::Withdrawn => None,
+        };
+        restrictions.ok_or_else(|| io::Error::other("it has been unmounted; mount it again"))
+    }
+
+    fn review(&self) -> io::Result<()> {
+        if self.mandate.get() == Mandate::Inherited
+            && mount_table::dead_mount_at(&self.mount_point, self.predecessor)?.is_none()
+        {
+            self.mandate.set(Mandate::Withdrawn);
+        }
+        Ok(())
+    }
+}
+
+/// Finds the mount that a dead node has left, and refuses a live one.
+async fn dead_predecessor(mount_point: &Path) -> io::Result<Option<u64>> {
+    glockworks_supervisor::abort_if_abandoned(mount_point)?;
+    let started = now();
+    while let Some(connection) = mount_table::connection_at(mount_point)? {
+        if started.elapsed() > PREDECESSOR_PATIENCE {
+            return Err(io::Error::other("a node is already mounted there; stop it first"));
+        }
+        let path = mount_point.to_owned();
+        let probe = blocking::start(move || nix::sys::statvfs::statvfs(&path));
+        match timeout(PREDECESSOR_PATIENCE, probe).await {
+            Ok(Err(Errno::ENOTCONN)) => return Ok(Some(connection)),
+            _ => sleep(PROBE_INTERVAL).await,
+        }
+    }
+    Ok(None)
+}
