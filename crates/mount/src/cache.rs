@@ -1,6 +1,6 @@
 //! What the kernel has been given, and how it is taken back.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::convert::Infallible;
 use std::ops::Range;
 use std::rc::Rc;
@@ -19,6 +19,7 @@ use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
 
 use crate::barriers::gateway::Gateway;
+use crate::barriers::guards::{Guard, start_guard};
 use crate::handles::UnsentClaims;
 use crate::handles::closes::Closes;
 use crate::metadata::MetadataCache;
@@ -47,6 +48,7 @@ pub struct KernelCache {
     pub unsent_claims: UnsentClaims,
     /// None of this incarnation's locks will move without proof that the kernel shows nothing old.
     pub is_proof_awaited: Cell<bool>,
+    entrance: OnceCell<Guard>,
     most_directories: usize,
     has_too_many_directories: Notify,
 }
@@ -65,9 +67,22 @@ impl KernelCache {
             background: BackgroundLimit::default(),
             unsent_claims: Rc::default(),
             is_proof_awaited: Cell::new(false),
+            entrance: OnceCell::new(),
             most_directories: FEWEST_DIRECTORIES.max(buffer_bytes as usize / BYTES_PER_DIRECTORY),
             has_too_many_directories: Notify::new(),
         })
+    }
+
+    /// Keeps programs' walks at the root of a new mount until `work` has ended. Our own threads go on.
+    pub(crate) fn hold_entrance(&self, work: impl Future<Output = ()> + 'static) {
+        let withheld = self.metadata.names.withhold_attributes(self.gateway.root.get());
+        self.entrance.get_or_init(|| start_guard(None, work.map(|()| drop(withheld))));
+    }
+
+    /// Ends when `thread` may walk into the mount. `None` if it may now.
+    pub(crate) fn entrance_for(&self, thread: u32) -> Option<Guard> {
+        let held = self.entrance.get().filter(|it| it.peek().is_none());
+        held.filter(|_| !self.gateway.machine.is_our_thread(thread)).cloned()
     }
 
     /// The kernel has dropped this inode, though it may have looked it up again since. Returns whether

@@ -4,12 +4,14 @@
 //! meanwhile. So a node that was started by nobody's order goes by that mount as it is at the swap.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::future::pending;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use glockworks_machine::linux::{blocking, mount_table};
+use glockworks_machine::linux::own_mount::OwnMount;
+use glockworks_machine::linux::{blocking, inner_mounts, mount_table};
 use glockworks_runtime::{now, sleep, timeout};
 use nix::errno::Errno;
 
@@ -17,6 +19,7 @@ use crate::Restrictions;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// Time for the supervisor of a daemon that has just died to free its mount.
 pub const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -35,12 +38,15 @@ pub struct Succession {
     /// The connection of a dead mount, which stays until the new one is ready to take its place.
     pub predecessor: Option<u64>,
     mandate: Cell<Mandate>,
+    /// Read early, since a failed walk can take such a mount away.
+    inner_mounts: Cell<BTreeSet<PathBuf>>,
 }
 
 impl Succession {
     pub async fn begin(mount_point: &Path, is_restart: bool) -> io::Result<Self> {
         Ok(Self {
             mount_point: mount_point.into(),
+            inner_mounts: Cell::new(inner_mounts::places_in(mount_point)?),
             predecessor: dead_predecessor(mount_point).await?,
             mandate: Cell::new(if is_restart { Mandate::Inherited } else { Mandate::Ordered }),
         })
@@ -60,7 +66,9 @@ impl Succession {
 
     /// Call once, just before the swap. Returns the restrictions of the new mount.
     pub fn conclude(&self, ordered: Restrictions) -> io::Result<Restrictions> {
-        self.review()?;
+        if !self.review()? {
+            self.inner_mounts.take();
+        }
         let restrictions = match self.mandate.replace(Mandate::Ordered) {
             Mandate::Ordered => Some(ordered),
             Mandate::Inherited => mount_table::restrictions_at(&self.mount_point)?,
@@ -69,13 +77,40 @@ impl Succession {
         restrictions.ok_or_else(|| io::Error::other("it has been unmounted; mount it again"))
     }
 
-    fn review(&self) -> io::Result<()> {
-        if self.mandate.get() == Mandate::Inherited
-            && mount_table::dead_mount_at(&self.mount_point, self.predecessor)?.is_none()
-        {
+    /// The work of [sealing](inner_mounts) the places where the dead mount had others inside it, if it
+    /// had any. That needs the new mount served, and no program may walk into it meanwhile.
+    pub fn sealing(&self, mount: OwnMount) -> Option<impl Future<Output = ()> + use<>> {
+        let places = Some(self.inner_mounts.take()).filter(|it| !it.is_empty())?;
+        Some(blocking::start(move || places.iter().for_each(|place| seal(&mount, place))))
+    }
+
+    /// Returns whether the dead mount is there.
+    fn review(&self) -> io::Result<bool> {
+        let is_there = mount_table::dead_mount_at(&self.mount_point, self.predecessor)?.is_some();
+        if !is_there && self.mandate.get() == Mandate::Inherited {
             self.mandate.set(Mandate::Withdrawn);
         }
-        Ok(())
+        Ok(is_there)
+    }
+}
+
+/// Tries for as long as the mount is there.
+fn seal(mount: &OwnMount, place: &Path) {
+    while let Ok(outcome) = mount.at_the_mount_point().map(|root| inner_mounts::seal(&root, place))
+    {
+        match outcome {
+            Ok(false) => return,
+            Ok(true) => {
+                return tracing::warn!(
+                    ?place,
+                    "a mount inside the volume was lost; mount it again"
+                );
+            }
+            Err(error) => {
+                tracing::error!(?place, %error, "holding calls until this place is sealed")
+            }
+        }
+        std::thread::sleep(RETRY_PAUSE);
     }
 }
 

@@ -11,6 +11,7 @@ pub mod census;
 mod detention;
 pub mod futexes;
 pub mod guards;
+pub mod inner_mounts;
 pub mod killer;
 pub mod latch;
 pub mod loan_book;

@@ -176,7 +176,7 @@ pub fn make_read_only(root: &OwnedFd) -> io::Result<()> {
     Ok(fsconfig_reconfigure(&filesystem)?)
 }
 
-fn describe(kind: &str, device: RawFd, root_type: u32) -> io::Result<OwnedFd> {
+pub(super) fn describe(kind: &str, device: RawFd, root_type: u32) -> io::Result<OwnedFd> {
     let filesystem = fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)?;
     for (key, value) in [
         ("fd", device.to_string()),
@@ -307,7 +307,7 @@ fn make_placeholder(source: &OsStr, restrictions: Restrictions) -> io::Result<Ow
 }
 
 /// The fields of each mount at `path`, from the top down to the first that is not ours.
-fn lines_at(path: &Path) -> io::Result<Vec<Vec<String>>> {
+pub(super) fn lines_at(path: &Path) -> io::Result<Vec<Vec<String>>> {
     // A command that is run without root's rights must make do with the shared one.
     let table =
         procfs::read("self/mountinfo").or_else(|_| std::fs::read("/proc/self/mountinfo"))?;
@@ -405,7 +405,7 @@ fn escape(path: &Path) -> Vec<u8> {
     path.as_os_str().as_bytes().iter().flat_map(escape_byte).collect()
 }
 
-fn unescape(field: &[u8]) -> OsString {
+pub(super) fn unescape(field: &[u8]) -> OsString {
     let mut pieces = field.split(|&byte| byte == b'\\');
     let mut bytes = pieces.next().unwrap_or_default().to_vec();
     for (digits, rest) in pieces.filter_map(|piece| piece.split_first_chunk::<3>()) {

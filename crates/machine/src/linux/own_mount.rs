@@ -92,6 +92,11 @@ impl OwnMount {
         file
     }
 
+    /// The root as the operator has it mounted. Fails if the mount point is no longer ours.
+    pub fn at_the_mount_point(&self) -> io::Result<OwnedFd> {
+        self.approach(Place::find_mount_point)
+    }
+
     /// Those in force at the mount point, if it still has a volume.
     pub fn restrictions(&self) -> Option<Restrictions> {
         restrictions_at(&self.place.get()?.mount_point).ok()?
