@@ -23,11 +23,11 @@ The others were not built.
 - A time that is under a day old cannot have been replaced, so files in daily use cost nothing more.
 - An older one is doubted. A `stat` reads the witness if this node has not done so for a minute. That includes the first look at an inode that came with its lock, so the lookup of a texture that nobody had changed for a day can wait for one sector.
 - A change to such an inode first reads the witness, unless that was done under the exclusive lock. Otherwise its placement would wipe out another node's record.
-- The kernel's own flags say whether a mount is read-only or `noatime`. A remount tells the daemon nothing, so a worker reads the mount table, at most once a second, and only for an open that is due.
+- A mount's options do not count. Until 0.8.0 they did, and [the purge deleted files in use](bugs/purge-takes-files-read-quietly.md).
 
 ## What does not count
 
-A hot file's host may be writing its inode, so its opens are not recorded. It is being written, and its other times show that. A file that stays open for days counts once.
+A hot file's host may be writing its inode, so its opens are not recorded while its other times show that it is being written ([they may not](bugs/purge-takes-file-that-was-hot.md)). A file that stays open for days counts once.
 
 A failed or lost write of the witness is left for the next open. A change that a crash undoes leaves the witness as it was.
 

@@ -91,3 +91,8 @@ So the rule could also cut an OSD from its replica. Their heartbeats go by other
 | By both ends | 401 | 21 | 14, of which 11 between OSDs | 0 |
 
 The failed run's logs were not kept. It has the same message and time as the hang here, so the cause is inferred from that. No other test cuts by a passing port without the addresses.
+
+## Stages
+
+The queue now ends its builds before any test starts, and runs the scripts that pin pages, and then the tests of open bugs, after all others. No test changed for that.
+A first set of fixes for 0.8.0 failed its run and was not kept. Neither its commits nor the run's output were saved. Its own last whole run had failed nine tests, on a host that took up to 44% of the processors. Most of those made many files, and each `close` of a new file had begun to commit.

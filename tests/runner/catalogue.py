@@ -1,5 +1,5 @@
 """Finds the tests: the scripts of bugs, the audit's short runs, the guests, and what cargo builds."""
-import dataclasses, json, os, pathlib, subprocess, sys, typing
+import dataclasses, enum, json, os, pathlib, re, subprocess, sys, typing
 
 from .needs import Needs, Place
 from .verdicts import Judge, by_count, by_status, by_status_unless_shown, by_verdict
@@ -8,6 +8,18 @@ PROJECT = pathlib.Path(__file__).resolve().parent.parent.parent
 ISOLATED = PROJECT / "scripts/isolated"
 sys.path.append(str(PROJECT / "scripts"))
 import journal
+
+
+class Stage(enum.IntEnum):
+    """Each begins when all earlier ones have ended."""
+
+    #: They take the memory's bandwidth and the disk from tests that judge time, whatever cores they have.
+    BUILDS = enum.auto()
+    TESTS = enum.auto()
+    #: Every daemon goes by the whole machine's count of pinned pages.
+    PINS = enum.auto()
+    #: They cannot fail the run, so they must not disturb those that can.
+    OPEN_BUGS = enum.auto()
 
 
 @dataclasses.dataclass(eq=False)
@@ -24,6 +36,12 @@ class Test:
     is_of_open_bug: bool = False
     #: For a build: finds the tests that can run once it has succeeded.
     unlocks: typing.Callable[[], list["Test"]] = list
+    is_build: bool = False
+    pins_pages: bool = False
+
+    @property
+    def stage(self) -> Stage:
+        return Stage.BUILDS if self.is_build else Stage.OPEN_BUGS if self.is_of_open_bug else Stage.PINS if self.pins_pages else Stage.TESTS
 
 
 Tests = typing.Iterator[Test]
@@ -41,7 +59,8 @@ def scripts(programs: pathlib.Path) -> Tests:
     for path in sorted(folder.glob("*/*.py")):
         judge, place = by_verdict(path.stem in always, path.stem in sometimes), Place(path)
         yield Test(f"bugs/{path.parent.name}/{path.stem}", [sys.executable, path], place.needs(), place, judge,
-                   environment=environment, is_of_open_bug=path.stem in always | sometimes)
+                   environment=environment, is_of_open_bug=path.stem in always | sometimes,
+                   pins_pages=bool(re.search(r"^from pins import", path.read_text(), re.MULTILINE)))
 
 
 def output_of(*command: object, folder: pathlib.Path = PROJECT) -> list[str]:
@@ -105,15 +124,15 @@ def rust_tests(profile: str) -> Tests:
 
 
 def builds(programs: pathlib.Path, profile: str) -> Tests:
-    """Each has stretches on few cores, so they run side by side, and each one's tests start as soon as it has ended."""
+    """Each has stretches on few cores, so they run side by side."""
     # The queue runs as root, and what is built should belong to whoever has the checkout.
     owner = PROJECT.stat()
     make = ["setpriv", f"--reuid={owner.st_uid}", f"--regid={owner.st_gid}", "--keep-groups", "make", "--no-print-directory"]
     offline, first = {"CARGO_NET_OFFLINE": "true"}, 10_000
     share = lambda part: Needs(cores=max(1, int(len(os.sched_getaffinity(0)) * part)), seconds=first, gigabytes=6)
-    yield Test("build", [*make, "build"], share(1 / 2), environment=offline, unlocks=lambda: of_programs(programs))
-    yield Test("build-tests", [*make, "build-tests"], share(3 / 8), environment=offline, unlocks=lambda: list(rust_tests(profile)))
-    yield Test("lint", [*make, "lint"], share(1 / 8), environment=offline)
+    yield Test("build", [*make, "build"], share(1 / 2), environment=offline, is_build=True, unlocks=lambda: of_programs(programs))
+    yield Test("build-tests", [*make, "build-tests"], share(3 / 8), environment=offline, is_build=True, unlocks=lambda: list(rust_tests(profile)))
+    yield Test("lint", [*make, "lint"], share(1 / 8), environment=offline, is_build=True)
 
 
 def own_tests() -> Tests:

@@ -46,6 +46,11 @@ class Scheduling(unittest.TestCase):
     def test_tests_that_wait_share(self):
         self.assertEqual(starts(2, *[Needs("waits", 2, 10)] * (SHARERS + 1)), [0] * SHARERS + [10])
 
+    def test_builds_end_first_and_pins_and_open_bugs_wait_for_the_rest(self) -> None:
+        kinds = [{"is_of_open_bug": True}, {"pins_pages": True}, {}, {"is_build": True}]
+        tests = [Test("", [], Needs(cores=1, seconds=40 - 10 * number), **kind) for number, kind in enumerate(kinds)]
+        self.assertEqual([(now, started) for now, started, _ in replay(tests, 8, 100)], [(0, tests[3:]), (10, tests[2:3]), (30, tests[1:2]), (60, tests[:1])])
+
     def test_short_tests_do_not_keep_a_wide_one_waiting(self):
         self.assertEqual(starts(8, Needs(seconds=50), Needs(cores=8, seconds=40), Needs(seconds=39)), [0, 50, 90])
 

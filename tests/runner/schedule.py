@@ -13,17 +13,17 @@ class Schedule:
 
     def add(self, tests: list) -> None:
         # One that must run alone goes first, or the whole machine would later drain for it.
-        self.waiting = sorted([*self.waiting, *tests], key=lambda test: (test.needs.gigabytes <= self.gigabytes, -test.needs.seconds))
+        self.waiting = sorted([*self.waiting, *tests], key=lambda test: (test.stage, test.needs.gigabytes <= self.gigabytes, -test.needs.seconds))
 
     def starts(self):
         """The tests that can start now, each with its cores.
 
-        They go longest first. Once one has to wait, the cores and memory that come free are kept for it,
+        Within a stage they go longest first. Once one has to wait, the cores and memory that come free are kept for it,
         and later ones may only join cores that are shared already."""
         started, is_held_up = [], False
         for test in list(self.waiting):
             is_short_of_memory = self.running and sum(it.needs.gigabytes for it in [test, *self.running]) > self.gigabytes
-            if is_short_of_memory:
+            if is_short_of_memory or any(it.stage < test.stage for it in [self.waiting[0], *self.running]):
                 break
             if cores := self.cores_for(test, may_take_free_cores=not is_held_up):
                 self.waiting.remove(test)

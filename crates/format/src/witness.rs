@@ -175,6 +175,14 @@ impl Geometry {
         self.verify(sector, witness).map_or(0, |()| Header::view(sector).version.get())
     }
 
+    /// Whether the unverified `stored` says all that an inode's `fresh` witness for `address` does.
+    pub(crate) fn vouches_alike(&self, stored: &[u8], fresh: &[u8], address: u64) -> bool {
+        let fresh: &InodeWitness = view(fresh);
+        let owner = fresh.header.owner.get();
+        self.inode_witness(stored, Place { address, kind: BlockKind::InodeWitness, owner })
+            .is_some_and(|it| (it.version(), it.flags) == (fresh.version(), fresh.flags))
+    }
+
     /// `None` unless the unverified `sector` is the witness of that very inode.
     pub fn inode_witness(&self, sector: &[u8], witness: Place) -> Option<InodeWitness> {
         self.verify(sector, witness).ok().map(|()| *view(sector))

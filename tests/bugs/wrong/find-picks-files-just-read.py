@@ -1,7 +1,7 @@
 # needs: kind=waits cores=2 seconds=12
 """`find -atime +90` chose a texture that had just been read, since no read changed a time of access.
 Right: a file's first open of each day is recorded, with no other change, and no reader loses its cached pages.
-An open for writing, with O_NOATIME, or on a read-only or `noatime` mount records nothing."""
+An open for writing or with O_NOATIME records nothing. One on a read-only or `noatime` mount does."""
 from tools import *
 
 LONG_AGO = int(time.time()) - 100 * 86400
@@ -34,8 +34,8 @@ def helper(command: str, *words: str) -> None:
 
 
 def main() -> bool:
-    spared = {"unread", "written", "backed-up", "noatime", "ro"}
-    for name in spared | {"own", "shared", "then-changed", "remounted"}:
+    spared = {"unread", "written", "backed-up"}
+    for name in spared | {"own", "shared", "then-changed", "noatime", "ro", "remounted"}:
         make_old(name)
     changed = os.stat(M[0] + "/shared").st_ctime_ns
 
@@ -57,8 +57,8 @@ def main() -> bool:
     os.mkdir(OTHER), helper("mount", DIR, OTHER, "-o", "noatime,name=extra,address=127.9.9.1,log=/dev/shm/extra.log")
     read(OTHER + "/noatime")
     for name, options in ("ro", "ro,relatime"), ("remounted", "rw,relatime"):
-        time.sleep(1.1), helper("mount", DIR, OTHER, "-o", "remount," + options), time.sleep(1.1), read(f"{OTHER}/{name}")
-    assert is_soon_recorded(OTHER + "/remounted")
+        helper("mount", DIR, OTHER, "-o", "remount," + options), read(f"{OTHER}/{name}")
+    assert all(is_soon_recorded(f"{OTHER}/{name}") for name in ("noatime", "ro", "remounted"))
     print("a node that had not looked finds", cold(OTHER))
     assert cold(OTHER) == spared
     helper("umount", OTHER)

@@ -9,7 +9,8 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
-use rustix::fs::{AtFlags, Dir, FileType, OFlags, StatxFlags, statx, unlinkat};
+use nix::unistd::geteuid;
+use rustix::fs::{AtFlags, Dir, FileType, OFlags, StatxFlags, fgetxattr, fstat, statx, unlinkat};
 use rustix::io::{Errno, Result};
 
 use super::volume::open_beneath;
@@ -25,6 +26,7 @@ struct Level {
 
 struct Pass<'a, F> {
     parent: &'a File,
+    lost_groups: &'a [u32],
     levels: Vec<Level>,
     count: F,
     failures: u64,
@@ -44,17 +46,32 @@ pub fn is_named(folder: impl AsFd, name: &OsStr, inode: u64) -> Result<bool> {
     }
 }
 
+/// A group can have fewer rights than others, so a worker that lacks one could do more than its user.
+fn may_bar(groups: &[u32], folder: &File) -> Result<bool> {
+    if groups.is_empty() {
+        return Ok(false);
+    }
+    let seen = fstat(folder)?;
+    let has_a_list = match fgetxattr(folder, "system.posix_acl_access", &mut [0_u8; 0]) {
+        Err(Errno::NODATA | Errno::NOTSUP) => false,
+        found => found.map(|_| true)?,
+    };
+    Ok(seen.st_uid != geteuid().as_raw() && (has_a_list || groups.contains(&seen.st_gid)))
+}
+
 /// Calls `count` for each name that goes, and says what had to be left. It fails if the mount does.
 pub fn clear(
     parent: &File,
     name: &OsStr,
     inode: u64,
+    lost_groups: &[u32],
     count: impl FnMut(),
 ) -> Result<Option<String>> {
     if !is_named(parent, name, inode)? {
         return Ok(None);
     }
-    let mut pass = Pass { parent, levels: Vec::new(), count, failures: 0, first_failure: None };
+    let mut pass =
+        Pass { parent, lost_groups, levels: Vec::new(), count, failures: 0, first_failure: None };
     pass.enter(name)?;
     // The name may have changed hands since that look.
     pass.levels.retain(|top| top.inode == inode);
@@ -88,6 +105,9 @@ impl<F: FnMut()> Pass<'_, F> {
         let open = || {
             let folder =
                 open_beneath(self.above(self.levels.len())?, name.as_ref(), OFlags::DIRECTORY)?;
+            if may_bar(self.lost_groups, &folder)? {
+                return Err(Errno::ACCESS);
+            }
             let inode = inode_at(&folder, "".as_ref())?;
             Ok(Level { name: name.into(), inode, entries: Dir::new(folder)? })
         };

@@ -15,10 +15,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::HumanCount;
 use rustix::fs::{AtFlags, FileType, RenameFlags, renameat_with, statat};
+use rustix::io::Errno;
 use serde_json::json;
 
 use self::records::{Order, Progress, Record, Records, hidden_name};
-use self::volume::{Handle, Volume};
+use self::volume::{Handle, Volume, sync_folder};
 use crate::inspect::NeedsAttention;
 use crate::inspect::text::{printable, table};
 use crate::wording::user_name;
@@ -78,9 +79,13 @@ fn remove(paths: &[PathBuf]) -> Result<()> {
     worker::require_resumable_rights()?;
     let mut volumes = Vec::new();
     let outcome = for_each(paths, |path| {
-        let volume = hide(path).with_context(|| format!("cannot remove {}", path.display()))?;
+        let (volume, confirmed) =
+            hide(path).with_context(|| format!("cannot remove {}", path.display()))?;
         volumes.push(volume);
-        Ok(())
+        confirmed.with_context(|| {
+            let path = path.display();
+            format!("{path} may or may not be removed; `glockworks remove --status` will tell")
+        })
     });
     for volume in Volume::distinct(volumes) {
         worker::start(&volume).context("cannot start on it; run `glockworks remove --resume`")?;
@@ -89,7 +94,9 @@ fn remove(paths: &[PathBuf]) -> Result<()> {
 }
 
 /// Gives the folder a hidden name in the same parent, which crosses no quota's border.
-fn hide(path: &Path) -> Result<Volume> {
+///
+/// It fails only if the tree stays. Once a worker may destroy that, a failure is in the inner result.
+fn hide(path: &Path) -> Result<(Volume, Result<()>)> {
     let spelling = path.as_os_str().as_encoded_bytes();
     let last = spelling.rsplit(|&it| it == b'/').find(|it| !it.is_empty());
     let Some(name) = path.file_name().filter(|_| last != Some(b".")) else {
@@ -109,18 +116,22 @@ fn hide(path: &Path) -> Result<Volume> {
     let rename = |from, to| renameat_with(&parent, from, &parent, to, RenameFlags::NOREPLACE);
     // If this fails with its outcome unknown, the record must stay. A worker sees which it was.
     if let Err(error) = rename(name, &*hidden) {
-        if look_at(&hidden).err() == Some(rustix::io::Errno::NOENT) {
-            record.discard()?;
+        if look_at(&hidden).err() == Some(Errno::NOENT) && record.discard().is_ok() {
+            bail!(error);
         }
-        bail!(error);
+        return Ok((volume, Err(error.into())));
     }
-    if look_at(&hidden)?.st_ino != top.st_ino {
+    if look_at(&hidden).is_ok_and(|it| it.st_ino != top.st_ino) {
         rename(&*hidden, name).with_context(|| format!("it is now {}", hidden.display()))?;
         record.discard()?;
         bail!("something else has just taken its name");
     }
-    parent.sync_all()?;
-    Ok(volume)
+    let confirm = || {
+        sync_folder(&parent)?;
+        ensure!(look_at(name).map_or(true, |it| it.st_ino != top.st_ino), "its rename was lost");
+        Ok(())
+    };
+    Ok((volume, confirm()))
 }
 
 fn show_status(volumes: &[Volume], as_json: bool) -> Result<()> {

@@ -19,7 +19,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use xattr::FileExt;
 
-use super::volume::{Handle, Volume, open_beneath};
+use super::volume::{Handle, Volume, open_beneath, sync_folder};
 
 const FOLDER: &str = ".removals";
 const PROGRESS: &str = "user.progress";
@@ -120,7 +120,7 @@ impl Records {
         if geteuid().is_root() {
             match fs::DirBuilder::new().mode(0o700).create(volume.mount_point.join(FOLDER)) {
                 Err(error) if error.kind() == std::io::ErrorKind::AlreadyExists => {}
-                made => made.and_then(|()| File::open(&volume.mount_point)?.sync_all())?,
+                made => made.and_then(|()| sync_folder(&File::open(&volume.mount_point)?))?,
             }
         }
         let Self(folder) = Self::of(volume)?.ok_or(Errno::ACCESS)?;
@@ -135,7 +135,7 @@ impl Records {
             fcntl(&record.file, FcntlArg::F_OFD_SETLKW(&whole_file(libc::F_WRLCK)))?;
             (&record.file).write_all(&serde_json::to_vec(&record.order)?)?;
             record.file.set_permissions(fs::Permissions::from_mode(SIGNED))?;
-            record.file.sync_all().and_then(|()| record.folder.sync_all())
+            record.file.sync_all().and_then(|()| sync_folder(&record.folder))
         };
         fill().inspect_err(|_| drop(record.discard()))?;
         Ok(record)

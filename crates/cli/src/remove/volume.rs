@@ -35,6 +35,12 @@ pub fn open_beneath(folder: impl AsFd, path: &Path, flags: OFlags) -> rustix::io
     openat2(folder, Path::new(".").join(path), flags, Mode::empty(), how).map(File::from)
 }
 
+/// A folder's first sync on a mount may report what an earlier daemon lost there, however long ago.
+/// That is told once, so the second speaks of what is there now.
+pub fn sync_folder(folder: &File) -> io::Result<()> {
+    folder.sync_all().or_else(|_| folder.sync_all())
+}
+
 /// The mount table writes these four in octal.
 fn mount_point(mount: &MountInfo) -> PathBuf {
     let escapes = [("\\040", " "), ("\\011", "\t"), ("\\012", "\n"), ("\\134", "\\")];

@@ -101,6 +101,12 @@ fn open_parent(volume: &Volume, record: &Record, path: &Path) -> io::Result<Opti
     }
 }
 
+/// Those that the user had when asking, and this worker lacks. No group bars root.
+fn lost_groups(record: &Record) -> Result<Vec<u32>> {
+    let (own, asked_with) = (own_groups()?, record.order.groups.iter().copied());
+    Ok(asked_with.filter(|it| record.user != 0 && !own.contains(it)).collect())
+}
+
 fn finish(volume: &Volume, record: &Record, parent: Option<PathBuf>) -> Result<()> {
     if !record.take()? {
         return Ok(());
@@ -114,6 +120,7 @@ fn finish(volume: &Volume, record: &Record, parent: Option<PathBuf>) -> Result<(
     let (mut progress, mut noted, mut leftovers) = (record.progress()?, Instant::now(), None);
     // One that has failed is not tried again, but its record goes when its tree does.
     let passes = if progress.problem.is_none() { PASSES } else { 0 };
+    let lost_groups = lost_groups(record)?;
     for _ in 0..passes {
         let count = || {
             progress.removed += 1;
@@ -122,7 +129,7 @@ fn finish(volume: &Volume, record: &Record, parent: Option<PathBuf>) -> Result<(
                 noted = Instant::now();
             }
         };
-        leftovers = clear(&parent, &hidden, top, count)?;
+        leftovers = clear(&parent, &hidden, top, &lost_groups, count)?;
     }
     if !is_named(&parent, &hidden, top)? {
         parent.sync_all()?;

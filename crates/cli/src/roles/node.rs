@@ -42,8 +42,7 @@ pub struct Arguments {
     /// Let no program be run from the volume
     #[arg(long)]
     no_exec: bool,
-    // `Restrictions` says what this gains, and why it is off. See journal/times-of-access.md.
-    /// Leave files' times of access as they are
+    /// Show noatime in the mount table; opens are recorded all the same
     #[arg(long)]
     no_atime: bool,
     // `Timing` says what this gains, and why it is off. See journal/waiting-for-the-disk.md.

@@ -60,7 +60,9 @@ pub struct Arguments {
 
 /// Opens are recorded once a day. And "6m" would be minutes, to a purge that meant months.
 fn age(text: &str) -> Result<Duration, &'static str> {
-    let age = humantime::parse_duration(text).ok().filter(|it| it.as_secs() >= summary::DAY);
+    let has_minutes = text.split(|it: char| !it.is_alphabetic()).any(|unit| unit == "m");
+    let age = humantime::parse_duration(text).ok();
+    let age = age.filter(|it| !has_minutes && it.as_secs() >= summary::DAY);
     age.ok_or("write a day or more, with its unit, such as 90d, 6months or 1y")
 }
 
@@ -84,7 +86,8 @@ impl Facts {
             user: inode.user.get(),
             bytes: inode.charged_blocks().saturating_mul(BLOCK_BYTES),
             modified,
-            last_used: inode.accessed.seconds.get().max(modified),
+            // A copy may set both other times back, but nobody can set this one.
+            last_used: inode.changed.seconds.get().max(inode.accessed.seconds.get()).max(modified),
         }
     }
 }

@@ -1,15 +1,12 @@
 //! `scan`, compared with what a walk of the mount finds.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File, FileTimes};
+use std::fs::{self, File};
 use std::os::unix::fs::{MetadataExt, chown};
-use std::time::SystemTime;
 
 use serde_json::json;
 
-use crate::farm::{Farm, Job, eventually, seconds, shell};
-
-const DAY: u64 = 24 * 60 * 60;
+use crate::farm::{Farm, Job, eventually, glockworks, seconds, shell};
 
 fn paths(text: &str, end: char) -> BTreeSet<&str> {
     text.split_terminator(end).collect()
@@ -60,6 +57,7 @@ fn a_scan_agrees_with_du_and_find_while_mounted_and_after_every_node_is_killed()
         ("scan /mnt/farm/comet", "without the mount point"),
         ("scan comet/twin", "no folder /comet/twin"),
         ("scan --unused-for 6m", "such as 90d"),
+        ("scan --unused-for 1y6m", "6months"),
         ("scan --older-than 90", "with its unit"),
         ("scan --user no-such-user", "the user's number"),
     ] {
@@ -69,32 +67,40 @@ fn a_scan_agrees_with_du_and_find_while_mounted_and_after_every_node_is_killed()
 }
 
 #[test]
-// needs: kind=waits cores=2 seconds=8
+// needs: kind=waits cores=2 seconds=15
 fn a_scan_chooses_files_by_owner_and_age_and_sees_another_nodes_open() {
-    let farm = Farm::start("--nodes 2 --size 4G");
-    let long_ago = SystemTime::now() - seconds(100 * DAY);
-    for name in ["cold", "texture", "new"] {
-        fs::write(farm.on(0, name), [1; 5000]).unwrap();
-        let times = FileTimes::new().set_accessed(long_ago).set_modified(long_ago);
-        let file = File::options().write(true).open(farm.on(0, name)).unwrap();
-        file.set_times(if name == "new" { FileTimes::new() } else { times }).unwrap();
-        file.sync_all().unwrap();
-    }
+    // No call can set a file's ctime back, so the farm's first clock is behind.
+    let farm = Farm::empty();
+    let clock = [
+        ("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1"),
+        ("FAKETIME", "-100d"),
+        ("FAKETIME_DONT_FAKE_MONOTONIC", "1"),
+        ("FAKETIME_DISABLE_SHM", "1"),
+        ("NO_FAKE_STAT", "1"),
+    ];
+    Job::start(glockworks("up --nodes 2 --size 4G").arg(farm.path("")).envs(clock)).succeeds();
+    ["cold", "texture"].iter().for_each(|name| fs::write(farm.on(0, name), [1; 5000]).unwrap());
     chown(farm.on(0, "cold"), Some(4321), None).unwrap();
+    let others = "ln -s texture latest; mkfifo pipe; touch -h -d 2001-01-01 latest pipe";
+    Job::start(shell(others).current_dir(farm.on(0, ""))).succeeds();
+    Job::start(glockworks("down").arg(farm.path(""))).succeeds();
+    farm.up("").succeeds();
+    fs::write(farm.on(0, "new"), [1; 5000]).unwrap();
+    File::open(farm.on(0, "new")).unwrap().sync_all().unwrap();
     fs::metadata(farm.on(1, "cold")).unwrap();
     fs::read(farm.on(1, "texture")).unwrap();
     let list = |words: &str| farm.run(&format!("scan --list {words}")).succeeds();
-    assert_eq!(paths(&list("--older-than 90d"), '\n'), ["./cold", "./texture"].into());
-    assert_eq!(list("--older-than 101d") + &list("--user 4321"), "./cold\n");
+    let old = ["./cold", "./latest", "./pipe", "./texture"];
+    assert_eq!(paths(&list("--older-than 90d"), '\n'), old.into());
+    assert_eq!(paths(&list("--older-than 101d"), '\n'), ["./latest", "./pipe"].into());
+    assert_eq!(list("--user 4321"), "./cold\n");
     eventually("the open is recorded", seconds(20), || list("--unused-for 90d") == "./cold\n");
     let sums = farm.run("scan --json").json();
     assert_eq!(sums["modified_days_ago"]["90"], json!({ "bytes": 16384, "files": 2 }));
-    assert_eq!(sums["last_used_days_ago"]["90"], json!({ "bytes": 8192, "files": 1 }));
+    // The link and the pipe have no blocks.
+    assert_eq!(sums["last_used_days_ago"]["90"], json!({ "bytes": 8192, "files": 3 }));
 
-    let others = "ln -s texture latest; mkfifo pipe; touch -h -d 2001-01-01 latest pipe; sync -f .";
-    Job::start(shell(others).current_dir(farm.on(0, ""))).succeeds();
     fs::read(farm.on(1, "latest")).unwrap();
-    assert_eq!(paths(&list("--older-than 1y"), '\n'), ["./latest", "./pipe"].into());
     assert_eq!(list("--unused-for 90d"), "./cold\n", "nothing records the use of a link or a pipe");
     // As from a variable that was never set.
     let unnamed = Job::start(shell(r#""$GLOCKWORKS" scan "" --print0"#).current_dir(farm.path("")));

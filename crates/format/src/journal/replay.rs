@@ -1,13 +1,13 @@
 //! Putting a dead node's committed changes in place.
 
 use bytes::Bytes;
-use futures::future::try_join_all;
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
-use glockworks_disk::Disk;
+use futures::future::{try_join, try_join_all};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use glockworks_disk::{Disk, DiskError};
 use glockworks_runtime::random;
 
 use super::{Backlog, JournalState, Ring};
-use crate::{VolumeError, read_geometry};
+use crate::{Geometry, VolumeError, read_geometry};
 
 const WRITES_IN_FLIGHT: usize = 256;
 const HEADERS_IN_FLIGHT: usize = 64;
@@ -35,12 +35,8 @@ pub async fn replay(disk: &dyn Disk, slot: u32) -> Result<Replayed, VolumeError>
             let witnesses = (0..span.len())
                 .step_by(geometry.sector_bytes())
                 .filter_map(|offset| geometry.witness_for(start + offset as u64, &span[offset..]));
-            let writes = witnesses.chain([(start, span.clone())]);
-            let submit = |(address, bytes)| {
-                let outcome = disk.write(address, bytes);
-                outcome.then(move |outcome| geometry.excuse_first_witness(disk, address, outcome))
-            };
-            try_join_all(writes.map(submit)).map_ok(drop)
+            let renewals = witnesses.map(|witness| renew_witness(disk, geometry, witness));
+            try_join(try_join_all(renewals), disk.write(start, span.clone())).map_ok(drop)
         };
         backlog.patched(disk).try_for_each_concurrent(WRITES_IN_FLIGHT, write).await?;
         disk.flush().await?;
@@ -49,6 +45,23 @@ pub async fn replay(disk: &dyn Disk, slot: u32) -> Result<Replayed, VolumeError>
     let header = Ring::empty(&geometry, slot, random()).idle_header();
     try_join_all(header.map(|write| disk.write_forced(write.address, write.bytes))).await?;
     Ok(Replayed { records: backlog.records, blocks: backlog.blocks() })
+}
+
+/// An inode's witness that is up to date stays, since the nodes that share the inode record their
+/// opens in it, even now.
+async fn renew_witness(
+    disk: &dyn Disk,
+    geometry: &Geometry,
+    (address, witness): (u64, Bytes),
+) -> Result<(), DiskError> {
+    if geometry.is_inode_witness(address)
+        && (disk.read_sealed(address, witness.len()).await)
+            .is_ok_and(|stored| geometry.vouches_alike(&stored, &witness, address))
+    {
+        return Ok(());
+    }
+    let outcome = disk.write(address, witness).await;
+    geometry.excuse_first_witness(disk, address, outcome).await
 }
 
 /// The slots whose journals a writer has, or may have because their headers cannot be read.

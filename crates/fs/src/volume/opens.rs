@@ -10,7 +10,7 @@ use glockworks_format::{FileType, Inode, Place, Time};
 use glockworks_runtime::{Instant, now};
 
 use super::{Result, Storage, View, attributes};
-use crate::interface::InodeId;
+use crate::interface::{Attributes, InodeId};
 
 const DAY_SECONDS: i64 = 24 * 60 * 60;
 /// For so long, a node may miss an open that another has recorded. To read the witness for every
@@ -57,7 +57,17 @@ impl LastOpen {
 pub(crate) fn is_open_due(inode: &Inode) -> bool {
     inode.file_type() == Some(FileType::Regular)
         && !inode.has_flag(Inode::DYING)
-        && inode.accessed.seconds.get() <= attributes::now().seconds.get() - DAY_SECONDS
+        && is_a_day_old(inode.accessed.seconds.get())
+}
+
+/// Whether none of a hot file's times shows that it is in use, so that an open must be recorded.
+pub(crate) fn looks_unused(file: &Attributes) -> bool {
+    file.mode & libc::S_IFMT == libc::S_IFREG
+        && is_a_day_old(file.accessed.seconds.max(file.changed.seconds))
+}
+
+fn is_a_day_old(seconds: i64) -> bool {
+    seconds <= attributes::now().seconds.get() - DAY_SECONDS
 }
 
 impl Storage {

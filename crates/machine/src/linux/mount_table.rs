@@ -41,9 +41,8 @@ pub struct Restrictions {
     // off, as on any file system, so that programs can be kept there. Turn it on where the volume
     // should hold only data. journal/mounting-from-fstab.md says how it outlasts a crash.
     pub no_exec: bool,
-    // This keeps this machine's opens out of files' times of access, which saves a write for each
-    // file in a day. It is off because a purge by those times would delete files that are in use.
-    // Turn it on for a machine that only backs up or indexes. See journal/times-of-access.md.
+    // Only the kernel's flag, which many lines of fstab have. Opens are recorded all the same, since
+    // a purge would otherwise delete files that are in use. See journal/times-of-access.md.
     pub no_atime: bool,
 }
 

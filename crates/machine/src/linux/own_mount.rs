@@ -22,7 +22,7 @@ use rustix::mount::{
     fsconfig_set_string, fsmount, fsopen,
 };
 
-use super::mount_table::{Restrictions, device_number, restrictions_at};
+use super::mount_table::device_number;
 use super::procfs;
 
 /// Its methods block, and their requests come to the session. All fail until [`Self::attach`].
@@ -90,11 +90,6 @@ impl OwnMount {
         let file = open_by_handle(libc::AT_FDCWD, node, self.generations.of(node), flags);
         procfs::enter().expect("this has just worked, and needs no more memory");
         file
-    }
-
-    /// Those in force at the mount point, if it still has a volume.
-    pub fn restrictions(&self) -> Option<Restrictions> {
-        restrictions_at(&self.place.get()?.mount_point).ok()?
     }
 
     /// The kernel makes this wait for any `syncfs` that is under way.

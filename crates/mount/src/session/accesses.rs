@@ -1,44 +1,26 @@
 //! Which opens count as a file's access.
-
-use std::rc::Rc;
-use std::time::Duration;
+//!
+//! A purge goes by them, so only the program that opens can opt out. A mount's options cannot: the
+//! file belongs to the whole farm.
 
 use glockworks_fs::interface::{DueOpen, Operations};
-use glockworks_runtime::{now, spawn};
 
 use crate::callers::call::Call;
 use crate::handles::table::Access;
 use crate::session::Session;
 
-/// The kernel does not tell us of a remount, so the mount table is read again after this long.
-const OPTIONS_LIFE: Duration = Duration::from_secs(1);
-
 impl<F: Operations> Session<F> {
-    /// For an open that may be its file's first in a day.
-    pub(super) fn note_access(self: &Rc<Self>, call: &Call, flags: u32, open: DueOpen) {
+    /// For an open that may be its file's first in a day, before it is answered.
+    pub(super) async fn note_access(&self, call: &Call, flags: u32, open: DueOpen) {
         if Access::of(flags) == Access::Write
-            || flags & libc::O_NOATIME as u32 != 0
+            || self.cx.filesystem.is_snapshot()
             || call.machine.is_our_thread(call.thread())
         {
             return;
         }
-        let inode = call.inode;
-        match self.records_opens.get().filter(|(_, asked)| asked.elapsed() < OPTIONS_LIFE) {
-            Some((true, _)) => self.cx.filesystem.record_open(inode, open),
-            Some((false, _)) => {}
-            None => {
-                let answer = call.machine.start(async |worker| worker.records_opens().await);
-                let session = Rc::downgrade(self);
-                spawn(async move {
-                    let (records, Some(session)) = (answer.await, session.upgrade()) else {
-                        return;
-                    };
-                    session.records_opens.set(Some((records, now())));
-                    if records {
-                        session.cx.filesystem.record_open(inode, open);
-                    }
-                });
-            }
+        // An overlay adds this flag to every open of a file beneath it.
+        if flags & libc::O_NOATIME as u32 == 0 || call.may_open_for_another_mount().await {
+            self.cx.filesystem.record_open(call.inode, open);
         }
     }
 }

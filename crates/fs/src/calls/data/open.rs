@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use glockworks_cluster::{Kind, Mode};
-use glockworks_format::Inode;
+use glockworks_format::{Inode, Time};
 
 use super::Data;
 use crate::access::{Credentials, Rights};
@@ -13,7 +13,7 @@ use crate::node::lock_of;
 use crate::setback::{Attempt, Setback};
 use crate::volume::View;
 use crate::volume::attributes::{now, require_mutable};
-use crate::volume::opens::is_open_due;
+use crate::volume::opens::{is_open_due, looks_unused};
 
 impl Data {
     /// What [`Self::open`] would do, if that needs no wait and succeeds.
@@ -77,6 +77,12 @@ impl Data {
                 self.size_and_due_open(&stored.await?)?
             }
         };
+        let due = due.or_else(|| {
+            let seen = held.deferred()?.last_seen.get().filter(looks_unused)?;
+            let changed = Time::new(seen.changed.seconds, seen.changed.nanoseconds);
+            let open = DueOpen { changed_nanoseconds: changed.as_nanoseconds() };
+            self.node.has_checksums().then_some(open)
+        });
         if wanted.include_writing() {
             self.calls.require_mutable(&held).await?;
         }
@@ -122,10 +128,16 @@ impl Data {
             let open = self.node.opens_being_recorded.borrow()[&inode];
             stored.changed.as_nanoseconds() == open.changed_nanoseconds && is_open_due(stored)
         };
-        let held = self
-            .node
-            .call_patiently(async || Ok(self.locks.lock(inode, Mode::Shared).await?))
-            .await?;
+        let lock = async || {
+            let held = self.locks.lock(inode, Mode::Shared).await?;
+            // A file that nobody changes stays hot for as long as it is seldom used.
+            if held.is_deferred() && looks_unused(&self.hosts.sketch(&held).await?) {
+                drop(held);
+                return Ok(self.locks.lock_exactly(inode, Mode::Shared).await?);
+            }
+            Ok(held)
+        };
+        let held = self.node.call_patiently(lock).await?;
         match held.mode() {
             Mode::Exclusive => {
                 let store = self.node.transact(|change| {
