@@ -19,6 +19,7 @@ const MOUNT: &Layers = &[
         "session",
         "cache",
         "leftovers",
+        "succession",
         "neighbours",
         "old_kernels",
     ],

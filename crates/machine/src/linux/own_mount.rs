@@ -22,7 +22,7 @@ use rustix::mount::{
     fsconfig_set_string, fsmount, fsopen,
 };
 
-use super::mount_table::{Restrictions, device_number, restrictions_at};
+use super::mount_table::device_number;
 use super::procfs;
 
 /// Its methods block, and their requests come to the session. All fail until [`Self::attach`].
@@ -95,11 +95,6 @@ impl OwnMount {
     /// The root as the operator has it mounted. Fails if the mount point is no longer ours.
     pub fn at_the_mount_point(&self) -> io::Result<OwnedFd> {
         self.approach(Place::find_mount_point)
-    }
-
-    /// Those in force at the mount point, if it still has a volume.
-    pub fn restrictions(&self) -> Option<Restrictions> {
-        restrictions_at(&self.place.get()?.mount_point).ok()?
     }
 
     /// The kernel makes this wait for any `syncfs` that is under way.
