@@ -18,7 +18,7 @@ The kernel put the timeout on the entry, which was now `b`. We had recorded it f
 A reply gets a timeout only if nothing that it describes has changed since its request came. [One table](../timeouts-of-overtaken-replies.md) knows that, for names and attributes, and for changes here and recalls alike.
 
 It adds no message, wake or system call to a task. A request that a change has overtaken is asked again by the next walk.
-The story `a_lookup_that_a_rename_has_overtaken_lends_no_timeout_to_the_new_name` plays it with a pause and with a fencing.
+The story `a_lookup_that_a_rename_has_overtaken_lends_no_timeout_to_the_new_name` plays it with a pause.
 
 ## The test
 

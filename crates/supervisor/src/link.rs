@@ -334,6 +334,19 @@ impl Link {
         self.order(Order::Take(Passed::new(request)));
     }
 
+    /// For a fill that is about to be answered. Returns whether it must start over after a cover, and then
+    /// takes it. The supervisor stops covering before the daemon has heard which ends it has hidden.
+    pub fn takes_fill(&self, request: &Request) -> bool {
+        if self.is_covering() {
+            self.pass_on(request);
+        } else if self.0.catching_up.get() && !self.0.has_written_off.get() {
+            self.0.held.borrow_mut().push_back(request.clone());
+        } else {
+            return false;
+        }
+        true
+    }
+
     /// Ends when the supervisor covers and the kernel has no pages.
     pub async fn purge(&self) {
         self.publish_lease(|| Duration::ZERO);

@@ -10,15 +10,50 @@ use std::time::Duration;
 use nix::errno::Errno;
 use nix::sys::stat::{major, minor};
 
-/// The number of `/dev/watchdog`, which is another name for the first of them.
+/// The number of `/dev/watchdog`, which is another name for the first of them, or else IPMI's only name.
 const ALIAS: (u64, u64) = (10, 130);
+
+/// IPMI's driver has no folder among the watchdogs, and shows its settings only here.
+const IPMI_SETTINGS: &str = "/sys/module/ipmi_watchdog/parameters";
+
+/// What a device says of itself.
+#[derive(Default)]
+#[repr(C)]
+struct Abilities {
+    options: u32,
+    _firmware: u32,
+    identity: [u8; 32],
+}
+
+impl Abilities {
+    /// Why its time would be no proof of a reset.
+    fn flaw(&self) -> Option<&'static str> {
+        const STOPS_ONLY_IF_TOLD: u32 = 0x100;
+        const ONLY_RAISES_AN_ALARM: u32 = 0x400;
+
+        let ends_the_machine =
+            |action: String| matches!(action.trim(), "reset" | "power_cycle" | "power_off");
+        if self.options & ONLY_RAISES_AN_ALARM != 0 {
+            Some("it only raises an alarm; name another device")
+        } else if self.options & STOPS_ONLY_IF_TOLD == 0 {
+            Some("it stops if its feeder is killed; name another device")
+        } else if self.identity.starts_with(b"IPMI\0")
+            && !fs::read_to_string(Path::new(IPMI_SETTINGS).join("action"))
+                .is_ok_and(ends_the_machine)
+        {
+            Some("it has no such action; load ipmi_watchdog with action=reset")
+        } else {
+            None
+        }
+    }
+}
 
 /// Dropping it leaves it running.
 pub struct Watchdog(File);
 
 impl Watchdog {
     /// Starts it, and keeps this process in memory. Returns the timeout that the device has chosen, which may be longer.
-    #[expect(unsafe_code, reason = "there is no safe wrapper for this request")]
+    #[expect(unsafe_code, reason = "there is no safe wrapper for these requests")]
     pub fn start(path: &Path, timeout: Duration) -> io::Result<(Self, Duration)> {
         if cannot_be_stopped(path)? {
             return Err(io::Error::other(
@@ -26,19 +61,32 @@ impl Watchdog {
                  nowayout=0",
             ));
         }
+        const GET_ABILITIES: libc::Ioctl = libc::_IOR::<Abilities>(b'W' as u32, 0);
         const SET_TIMEOUT: libc::Ioctl = libc::_IOWR::<libc::c_int>(b'W' as u32, 6);
 
         // SAFETY: it takes only flags. A fault under a shortage of memory could take too long.
         let _or_it_may_be_late = unsafe { libc::mlockall(libc::MCL_CURRENT | libc::MCL_ONFAULT) };
         let watchdog = Self(File::options().write(true).open(path)?);
+        let mut abilities = Abilities::default();
+        // SAFETY: the request writes one such record.
+        match Errno::result(unsafe {
+            libc::ioctl(watchdog.0.as_raw_fd(), GET_ABILITIES, &raw mut abilities)
+        }) {
+            Ok(_) => {}
+            // Whatever this is, it is no watchdog, and must not be written to.
+            Err(error @ Errno::ENOTTY) => return Err(error.into()),
+            Err(error) => return watchdog.stop().and(Err(error.into())),
+        }
+        if let Some(flaw) = abilities.flaw() {
+            let refusal = io::Error::other(format!("it would not reset this machine: {flaw}"));
+            return watchdog.stop().and(Err(refusal));
+        }
         let mut seconds = timeout.as_secs() as libc::c_int;
         // SAFETY: the request reads and writes one number.
         match Errno::result(unsafe {
             libc::ioctl(watchdog.0.as_raw_fd(), SET_TIMEOUT, &raw mut seconds)
         }) {
             Ok(_) => Ok((watchdog, Duration::from_secs(seconds.unsigned_abs().into()))),
-            // Whatever this is, it is no watchdog, and must not be written to.
-            Err(error @ Errno::ENOTTY) => Err(error.into()),
             Err(error) => watchdog.stop().and(Err(error.into())),
         }
     }
@@ -55,9 +103,10 @@ impl Watchdog {
 
 fn cannot_be_stopped(path: &Path) -> io::Result<bool> {
     let device = fs::metadata(path)?.rdev();
-    let folder = match (major(device), minor(device)) {
-        ALIAS => PathBuf::from("/sys/class/watchdog/watchdog0"),
-        (major, minor) => format!("/sys/dev/char/{major}:{minor}").into(),
+    let folders: Vec<PathBuf> = match (major(device), minor(device)) {
+        ALIAS => vec!["/sys/class/watchdog/watchdog0".into(), IPMI_SETTINGS.into()],
+        (major, minor) => vec![format!("/sys/dev/char/{major}:{minor}").into()],
     };
-    Ok(fs::read_to_string(folder.join("nowayout")).is_ok_and(|it| it.trim() == "1"))
+    let is_set = |setting: String| matches!(setting.trim(), "1" | "Y");
+    Ok(folders.iter().any(|it| fs::read_to_string(it.join("nowayout")).is_ok_and(is_set)))
 }

@@ -153,7 +153,11 @@ impl<F: Operations> OpenFiles<F> {
 
     /// Nothing says which inodes a mount or an `O_PATH` descriptor holds, but those outlast a pruning.
     async fn catch_up_on_the_rest(&self) {
-        let all = Vec::from_iter(self.metadata.protections.borrow().inodes());
+        // Each name that is cached in a directory keeps it, so directories come last.
+        let tree = &self.metadata.names.tree;
+        let mut all = Vec::from_iter(self.metadata.protections.borrow().inodes());
+        all.retain(|&inode| !tree.borrow().has(inode));
+        all.extend(tree.borrow_mut().begin_shedding());
         for some in all.chunks(REOPENED_AT_ONCE) {
             for &inode in some {
                 let _old_kernels_keep_it = self.gateway.machine.prune(self.gateway.node_of(inode));

@@ -85,7 +85,10 @@ impl<F: Operations> Paths<F> {
     async fn catch_up(&self) {
         let all = self.metadata.names.tree.borrow().all();
         for directory in all {
-            sleep(CATCH_UP_PAUSE).await;
+            // The kernel is being asked to drop all that is not in use, which is nearly all.
+            if self.metadata.names.tree.borrow().has(directory) {
+                sleep(CATCH_UP_PAUSE).await;
+            }
             let Some(name) = self.metadata.names.tree.borrow().last_name(directory) else {
                 continue;
             };

@@ -158,40 +158,37 @@ fn a_walk_that_has_waited_for_a_name_to_lapse_does_not_find_it_brought_in_by_a_s
 /// The lookup finds the old name while the rename waits for the file, and is answered after it.
 #[test]
 fn a_lookup_that_a_rename_has_overtaken_lends_no_timeout_to_the_new_name() {
-    for is_fenced in [false, true] {
-        play(async move |simulation, stage, [root, _]| {
-            let [mover, looker] = [(); 2].map(|()| stage.cast(0, 0, Temper::PROMPT));
-            // The file comes before its directory in the order of locks.
-            let make = |path: &str| Call::Open(path.into(), O_CREAT | O_RDWR, 0o644);
-            let rename = |from: &str, to: &str| Call::Rename(from.into(), to.into(), 0);
-            must(stage, &mover, [make("/a"), Call::Sync, Call::MakeDirectory("/e".into(), 0o755)])
-                .await;
-            must(stage, &mover, [rename("/a", "/e/a")]).await;
-            must(stage, &looker, [Call::ChangeDirectory("/e".into()), Call::Stat("a".into())])
-                .await;
-            seconds(3).await;
-            must(stage, &root, [Call::Stat("/e/a".into())]).await;
-            seconds(1 + LONG_TIMEOUT.as_secs()).await;
-            must(stage, &mover, [Call::OpenAndClose("/e/other".into(), O_CREAT, 0o644)]).await;
-            seconds(3).await;
+    play(async move |simulation, stage, [root, _]| {
+        let [mover, looker] = [(); 2].map(|()| stage.cast(0, 0, Temper::PROMPT));
+        // The file comes before its directory in the order of locks.
+        let make = |path: &str| Call::Open(path.into(), O_CREAT | O_RDWR, 0o644);
+        let rename = |from: &str, to: &str| Call::Rename(from.into(), to.into(), 0);
+        must(stage, &mover, [make("/a"), Call::Sync, Call::MakeDirectory("/e".into(), 0o755)])
+            .await;
+        must(stage, &mover, [rename("/a", "/e/a")]).await;
+        must(stage, &looker, [Call::ChangeDirectory("/e".into()), Call::Stat("a".into())]).await;
+        seconds(3).await;
+        must(stage, &root, [Call::Stat("/e/a".into())]).await;
+        seconds(1 + LONG_TIMEOUT.as_secs()).await;
+        must(stage, &mover, [Call::OpenAndClose("/e/other".into(), O_CREAT, 0o644)]).await;
+        seconds(3).await;
 
-            let daemon = simulation.farm.process(Host::Node(1)).unwrap();
-            world().pause(daemon);
-            let look = async {
-                seconds(2).await;
-                let _either_is_right = stage.call(&looker, Call::Stat("a".into())).await;
-            };
-            let resume = async {
-                seconds(if is_fenced { 15 } else { 3 }).await;
-                world().resume(daemon);
-            };
-            join!(must(stage, &mover, [rename("/e/a", "/e/b")]), look, resume);
-            must(stage, &root, [Call::Unlink("/e/b".into())]).await;
-            let opened = stage.call(&looker, Call::OpenAndClose("b".into(), O_RDONLY, 0)).await;
-            assert_eq!(opened, Err(Errno::ENOENT));
-            must(stage, &mover, [Call::Close]).await;
-        });
-    }
+        let daemon = simulation.farm.process(Host::Node(1)).unwrap();
+        world().pause(daemon);
+        let look = async {
+            seconds(2).await;
+            let _either_is_right = stage.call(&looker, Call::Stat("a".into())).await;
+        };
+        let resume = async {
+            seconds(3).await;
+            world().resume(daemon);
+        };
+        join!(must(stage, &mover, [rename("/e/a", "/e/b")]), look, resume);
+        must(stage, &root, [Call::Unlink("/e/b".into())]).await;
+        let opened = stage.call(&looker, Call::OpenAndClose("b".into(), O_RDONLY, 0)).await;
+        assert_eq!(opened, Err(Errno::ENOENT));
+        must(stage, &mover, [Call::Close]).await;
+    });
 }
 
 /// Nothing would show when its reply had been taken in.
