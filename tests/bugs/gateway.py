@@ -1,7 +1,7 @@
 """`glockworks gateway` beside a farm. The gateway `by-nfs` or `by-smb` publishes the folder of its own name, and M[1] stands for the farm."""
 from rig import *
 from tools import attempt, save
-import re, socket
+import errno, re, socket
 HERE, ARTIST = "/run/gateway", 65534
 def sh(*words, **more):
     done = subprocess.run(words, capture_output=True, timeout=60, **more)
@@ -11,6 +11,13 @@ def write(path, data):
     with open(path, "wb") as file: file.write(data)
 def listens(port: int) -> bool:
     with socket.socket() as link: return link.connect_ex(("127.0.0.1", port)) == 0
+def connect_as_root(port: int = 2049):
+    """From a port under 1024, as a workstation's kernel does."""
+    for own in range(1023, 0, -1):
+        try: return socket.create_connection(("127.0.0.1", port), 60, ("127.0.0.1", own)).makefile("rwb")
+        except OSError as error:
+            if error.errno not in (errno.EADDRINUSE, errno.EADDRNOTAVAIL): raise
+    raise AssertionError("no port under 1024 is free")
 def serve(port, *command):
     server = subprocess.Popen(command, stdin=subprocess.DEVNULL, start_new_session=True)
     until(lambda: listens(port))
@@ -45,6 +52,16 @@ def start_publisher(protocol: str, *more: str) -> Gateway:
     os.chmod(f"{gateway.mount}/{name}", 0o777)
     return gateway
 def start_ganesha() -> Gateway: return start_publisher("nfs")
+@contextlib.contextmanager
+def same_server_on(top: str, protocol: str):
+    """Serves a local disk with the settings that the stopped gateway of that protocol had. Yields the server's process."""
+    name, settings, port = {"smb": ("by-smb", "smb.conf", 445), "nfs": ("by-nfs", "ganesha.conf", 2049)}[protocol]
+    local, log = f"{HERE}/local-{settings}", f"{HERE}/local-{os.urandom(4).hex()}.log"
+    os.chmod(top, 0o755), os.mkdir(f"{top}/{name}"), write(local, open(f"{HERE}/{name}/{settings}").read().replace(f"{HERE}/{name}/farm", top).encode())
+    if protocol == "smb": server = serve(port, "smbd", "-F", "--no-process-group", "-s", local)
+    else: server = serve(port, "ganesha.nfsd", "-F", "-f", local, "-L", log, "-p", HERE + "/ganesha.pid"); until(lambda: "SERVER INITIALIZED" in open(log).read())
+    yield server
+    os.killpg(server.pid, signal.SIGKILL), server.wait(), until(lambda: not listens(port))
 def url(name, version): return f"nfs://127.0.0.1/farm/{name}?version={version}"
 def use_backports():
     """Puts the manual's versions of the servers in the place of Debian 12's own, for this script alone."""

@@ -24,7 +24,7 @@ class Desk:
     """A client of version 4.0, or one of 4.1 or 4.2 with a session."""
     def __init__(self, minor, folder=""):
         self.folder = FARM + [xdr(15, folder)] * bool(folder)
-        self.link, self.minor, self.session, self.sent = socket.create_connection(("127.0.0.1", 2049), 60).makefile("rwb"), minor, None, 0
+        self.link, self.minor, self.session, self.sent = connect_as_root(), minor, None, 0
         if minor:
             client = self.call(xdr(42, os.urandom(8), os.urandom(8).hex(), 0x10000, 0, 0))                  # EXCHANGE_ID
             channel = xdr(0, 1 << 20, 1 << 20, 4096, 16, 1, 0)

@@ -34,6 +34,8 @@ def kernel_of(version):
 class Workstation:
     """`desk("a = 1;; a + 1")` runs statements there, and gives the last one's value or the name of its error. The gateway is 10.0.2.2."""
     def __init__(self, version=os.environ.get("KERNEL", "6.1")):
+        # QEMU connects from a port of the host's choosing, and NFS takes only those under 1024.
+        write("/proc/sys/net/ipv4/ip_unprivileged_port_start", b"0"), write("/proc/sys/net/ipv4/ip_local_port_range", b"500 1023")
         kernel, root = kernel_of(version), tempfile.mkdtemp(dir="/dev/shm")
         shutil.copytree(kernel + "/lib", root + "/lib"), os.mkdir(root + "/bin"), shutil.copy(shutil.which("busybox"), root + "/bin")
         write(root + "/init", INIT.encode()), os.chmod(root + "/init", 0o755), write(root + "/agent", AGENT.encode())

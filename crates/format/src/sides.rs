@@ -25,6 +25,8 @@ pub struct Side(u32);
 
 impl Side {
     pub const FARM: Self = Self(0);
+    /// What a mount takes a side for that it cannot read, so that it changes nothing there.
+    pub const UNKNOWN: Self = Self(u32::MAX);
 
     pub fn of_gateway(name: &str) -> Self {
         Self(crc32c::crc32c(name.as_bytes()).max(1))

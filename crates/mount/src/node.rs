@@ -46,7 +46,7 @@ pub struct NodeSettings {
     /// Whether to wait for good, in place of failing, while the fence agent cannot give a status.
     pub awaits_controller: bool,
     /// Makes it a gateway's mount.
-    pub file_server: Option<FileServer>,
+    pub file_server: Option<Rc<FileServer>>,
     /// The device that resets this machine if it has no lease and its kernel is not clean.
     pub watchdog: Option<PathBuf>,
 }
@@ -95,7 +95,7 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
     )
     .await?;
     settings.member.sentry = mount.cache().gateway.link.sentry();
-    if let Some(server) = settings.file_server {
+    if let Some(server) = settings.file_server.clone() {
         mount.cache().gateway.callers.file_server.get_or_init(|| server);
     }
     mount.report_to(&environment.observer);
@@ -116,7 +116,7 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
             settings.member.origin = mount.leftovers.origin();
             let node = Incarnation::begin(environment, &settings, &mount, stop_joining.clone());
             let Some(node) = node.await? else { return Ok(()) };
-            if let Some(server) = settings.file_server
+            if let Some(server) = &settings.file_server
                 && let Err(refusal) = publishing::take_side(&node, server, stop.clone()).await
             {
                 let _has_served_nothing = node.leave().await;
@@ -158,6 +158,7 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
         }
     };
     let outcome = serve.await;
+    mount.cache().gateway.callers.file_server.get().inspect(|it| it.group.end());
     match outcome {
         Ok(()) => mount.close().await,
         Err(_) => mount.fail().await,

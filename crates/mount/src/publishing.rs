@@ -1,15 +1,17 @@
 //! Only one node at a time may be a gateway's, since two servers would know nothing of each other's files.
+//! And an NFS server must publish every folder of its side, since a handle says nothing of its folder.
 
 use std::time::Duration;
 
 use glockworks_cluster::records::RecordMode::Write;
 use glockworks_cluster::records::{Family, Owner, Range, RecordError, Target, Waiting};
-use glockworks_fs::interface::Operations;
+use glockworks_fs::interface::{Error, Operations, Side};
 use glockworks_runtime::sleep;
 
-use crate::{FileServer, Incarnation, MountError};
+use crate::{FileServer, Incarnation, MountError, Protocol};
 
 const PAUSE: Duration = Duration::from_millis(250);
+const LISTED_AT_ONCE: usize = 1024;
 
 enum Holder {
     Us,
@@ -22,10 +24,10 @@ enum Holder {
 /// It also succeeds if the node is fenced or stopped first, and so will serve nothing.
 pub async fn take_side(
     node: &Incarnation,
-    server: FileServer,
+    server: &FileServer,
     stop: impl Future<Output = ()>,
 ) -> Result<(), MountError> {
-    if server.publishes && !node.filesystem.keeps_sides() {
+    if !server.published.is_empty() && !node.filesystem.keeps_sides() {
         return Err(MountError::NoSides);
     }
     let (records, byte) = (node.member.records(), server.side.number().into());
@@ -42,7 +44,12 @@ pub async fn take_side(
     let take = async {
         loop {
             match holder().await {
-                Ok(Holder::Us) | Err(RecordError::Fenced | RecordError::Stopped) => return Ok(()),
+                Ok(Holder::Us) => match withdrawn_folder(&node.filesystem, server).await {
+                    Ok(None) | Err(Error::Fenced) => return Ok(()),
+                    Ok(Some(folder)) => return Err(MountError::Withdrawn(folder)),
+                    Err(error) => tracing::warn!(%error, "cannot learn which folders are ours"),
+                },
+                Err(RecordError::Fenced | RecordError::Stopped) => return Ok(()),
                 Ok(Holder::Living) => return Err(MountError::GatewayRunsElsewhere),
                 Ok(Holder::Gone) => {}
                 Err(error) => {
@@ -56,5 +63,36 @@ pub async fn take_side(
         biased;
         () = stop => Ok(()),
         outcome = take => outcome,
+    }
+}
+
+/// One that the server does not publish, and would let its clients write all the same.
+async fn withdrawn_folder(
+    filesystem: &impl Operations,
+    server: &FileServer,
+) -> Result<Option<String>, Error> {
+    if server.protocol != Protocol::Nfs || server.published.is_empty() {
+        return Ok(None);
+    }
+    let mut position = 0;
+    loop {
+        let entries = filesystem.list(filesystem.root(), position, LISTED_AT_ONCE).await?;
+        let Some(last) = entries.last() else { return Ok(None) };
+        position = last.next_position;
+        // No hidden name can ever have been published. `remove` has such a folder, for root alone.
+        let others = entries.iter().filter(|it| {
+            it.file_type == libc::S_IFDIR
+                && !it.name.starts_with(b".")
+                && !server.publishes(&it.name)
+        });
+        for folder in others {
+            match filesystem.attributes(folder.inode).await.map(|it| it.value) {
+                Ok(it) if Side::of_inode(it.mode, it.device) == server.side => {
+                    return Ok(Some(String::from_utf8_lossy(&folder.name).into()));
+                }
+                Ok(_) | Err(Error::Stale | Error::Damaged(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
     }
 }

@@ -25,6 +25,8 @@ pub struct Charge {
     pub connection: u64,
     /// The list of the locks that programs hold.
     pub locks: Option<PathBuf>,
+    /// The file that names a gateway's server.
+    pub server: Option<PathBuf>,
     pub sentry: Option<Sentry>,
     /// The daemon and its supervisor, which fills its own in.
     pub processes: [u32; 2],

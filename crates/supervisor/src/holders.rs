@@ -1,4 +1,5 @@
-//! Killing the holders of locks when the daemon cannot: it is dead, or frozen and fenced.
+//! Killing the holders of locks when the daemon cannot: it is dead, or frozen and fenced. And
+//! killing a gateway's server, which would pass a refused call on to its client as a final answer.
 
 use std::cell::RefCell;
 use std::fs::File;
@@ -7,6 +8,7 @@ use std::time::Duration;
 
 use glockworks_machine::Machine;
 use glockworks_machine::linux::killer::{Barred, Tree};
+use glockworks_machine::linux::server_group::ServerGroup;
 use glockworks_machine::linux::stakes::Stake;
 use glockworks_machine::linux::{blocking, killer};
 use glockworks_runtime::timeout;
@@ -30,6 +32,7 @@ const LONGEST_LISTING_IN_A_LAPSE: Duration = Duration::from_secs(1);
 pub struct Holders {
     /// Its lock tells the next daemon that somebody who has the tags is still there.
     list: Option<File>,
+    server: Option<ServerGroup>,
     daemon: u32,
     /// From before the calls of the present lapse began to fail.
     families: RefCell<Tree>,
@@ -43,7 +46,16 @@ impl Holders {
             list.inspect_err(|error| tracing::error!(%error, "cannot open the list of locks")).ok()
         };
         let list = charge.locks.as_ref().and_then(open).filter(|it| it.try_lock_shared().is_ok());
-        Self { list, daemon: charge.processes[0], families: RefCell::default() }
+        let server = charge.server.as_deref().and_then(|path| {
+            let group = ServerGroup::open(path);
+            group.inspect_err(|error| tracing::error!(%error, "cannot find the server")).ok()
+        });
+        Self { list, server, daemon: charge.processes[0], families: RefCell::default() }
+    }
+
+    /// Call before calls begin to fail.
+    pub fn end_server(&self) {
+        self.server.iter().for_each(ServerGroup::end);
     }
 
     /// Call before calls begin to fail. Until then a holder cannot end, since its close is held.
@@ -64,6 +76,7 @@ impl Holders {
     /// Runs the last purge, and kills the holders meanwhile. Any that are left are the next daemon's.
     pub async fn end_with_the_mount(&self, machine: &Rc<dyn Machine>, board: &Board) -> Cover {
         let tree = self.tree(LONGEST_LISTING.min(board.lease_left() / 4)).await;
+        self.end_server();
         let mut killing = std::pin::pin!(self.kill_with(tree));
         let mut cover = last_purge::run(machine, board).await;
         let are_dead = loop {

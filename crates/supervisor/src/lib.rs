@@ -457,6 +457,7 @@ impl Supervisor {
     async fn refuse(&self, cover: &mut Cover, error: Errno) {
         if !cover.is_refusing() {
             self.holders.note_families().await;
+            self.holders.end_server();
         }
         cover.refuse(error, &self.board);
         self.report(Report::Refused);
@@ -505,7 +506,7 @@ mod tests {
             let machine: Rc<dyn Machine> = Rc::new(Linux::new(OwnedFd::from(device).into()));
             let (link, supervise) = in_this_process(Rc::clone(&machine), machine);
             let ask = async {
-                link.watch("/".as_ref(), 0, None).await;
+                link.watch("/".as_ref(), 0, None, None).await;
                 timeout(Duration::from_secs(20), join(link.purge(), link.take_back())).await
             };
             tokio::select! {

@@ -215,10 +215,24 @@ impl Link {
     }
 
     /// Serve nothing until this ends: a daemon that froze before the order had left would have no cover.
-    pub async fn watch(&self, mount_point: &Path, connection: u64, locks: Option<PathBuf>) {
+    pub async fn watch(
+        &self,
+        mount_point: &Path,
+        connection: u64,
+        locks: Option<PathBuf>,
+        server: Option<PathBuf>,
+    ) {
         let (mount_point, processes) = (mount_point.into(), [std::process::id(), 0]);
         let sentry = self.sentry();
-        self.give_charge(Charge { mount_point, connection, locks, sentry, processes, number: 0 });
+        self.give_charge(Charge {
+            mount_point,
+            connection,
+            locks,
+            server,
+            sentry,
+            processes,
+            number: 0,
+        });
         self.until(|| self.0.reports_awaited.get() == 0 || self.0.gone.get()).await;
     }
 

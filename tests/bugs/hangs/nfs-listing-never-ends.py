@@ -8,7 +8,7 @@ from nfs_client import *
 
 
 def ask(port, program, version, procedure, *arguments):
-    with socket.create_connection(("127.0.0.1", port), 60).makefile("rwb") as link:
+    with connect_as_root(port) as link:
         body = xdr(1, 0, 2, program, version, procedure, 1, 24, 0, "desk", 0, 0, 0, 0, 0, *arguments)
         link.write(xdr(1 << 31 | len(body), body)), link.flush()
         return link.read(int.from_bytes(link.read(4), "big") % 2**31)[24:]

@@ -82,16 +82,7 @@ def outcomes(farm: str, nfs_top: str, samba: int) -> tuple:
 
 
 def on_local_disk(disk: LocalDisk) -> tuple:
-    for name, settings in ("by-smb", "smb.conf"), ("by-nfs", "ganesha.conf"):
-        os.mkdir(f"{disk.top}/{name}"), write(f"{HERE}/local-{settings}", open(f"{HERE}/{name}/{settings}").read().replace(f"{HERE}/{name}/farm", disk.top).encode())
-    os.chmod(disk.top, 0o755); log = f"{HERE}/{disk.kind}.log"
-    samba = serve(445, "smbd", "-F", "--no-process-group", "-s", HERE + "/local-smb.conf")
-    ganesha = serve(2049, "ganesha.nfsd", "-F", "-f", HERE + "/local-ganesha.conf", "-L", log, "-p", HERE + "/ganesha.pid")
-    until(lambda: "SERVER INITIALIZED" in open(log).read())
-    seen = outcomes(disk.top, disk.top, samba.pid)
-    for server in samba, ganesha: os.killpg(server.pid, signal.SIGKILL), server.wait()
-    until(lambda: not listens(445) and not listens(2049))
-    return seen
+    with same_server_on(disk.top, "smb") as samba, same_server_on(disk.top, "nfs"): return outcomes(disk.top, disk.top, samba.pid)
 
 
 def main():

@@ -7,8 +7,10 @@ use std::os::unix::net::UnixDatagram;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use glockworks_machine::linux::server_group::ServerGroup;
 use nix::mount::{MsFlags, mount};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sched::{CloneFlags, unshare};
@@ -21,16 +23,20 @@ pub struct Children {
     signals: SignalFd,
     node: Option<Child>,
     server: Option<Child>,
+    group: Arc<ServerGroup>,
 }
 
 impl Children {
     /// Call on the only thread.
-    pub fn new() -> Result<Self> {
+    pub fn new(state: &Path) -> Result<Self> {
+        let path = state.join("private/server");
+        let group = ServerGroup::create(&path)
+            .with_context(|| format!("cannot make {}", path.display()))?;
         let heard = [Signal::SIGCHLD, Signal::SIGTERM, Signal::SIGINT, Signal::SIGHUP];
         let heard = SigSet::from_iter(heard);
         heard.thread_block()?;
         let signals = SignalFd::with_flags(&heard, SfdFlags::SFD_CLOEXEC)?;
-        Ok(Self { signals, node: None, server: None })
+        Ok(Self { signals, node: None, server: None, group: Arc::new(group) })
     }
 
     /// Returns once it has mounted, or with false if the gateway is told to stop first.
@@ -39,6 +45,7 @@ impl Children {
         let _left_by_a_predecessor = fs::remove_file(&path);
         let mounted = UnixDatagram::bind(&path)
             .with_context(|| format!("cannot listen at {}", path.display()))?;
+        command.arg("--server-group").arg(self.group.path());
         command.arg0("glockworks").env("NOTIFY_SOCKET", path);
         self.node = Some(spawn(command, Signal::SIGTERM, || Ok(()))?);
         loop {
@@ -62,14 +69,16 @@ impl Children {
         export: &Path,
     ) -> Result<()> {
         let (private, export) = (private.to_owned(), export.to_owned());
-        let show_mount = move || {
+        let group = Arc::clone(&self.group);
+        let prepare = move || {
             const NONE: Option<&str> = None;
+            group.enter()?;
             unshare(CloneFlags::CLONE_NEWNS)?;
             mount(NONE, "/", NONE, MsFlags::MS_REC | MsFlags::MS_SLAVE, NONE)?;
             Ok(mount(Some(&private), &export, NONE, MsFlags::MS_BIND, NONE)?)
         };
         command.env_remove("NOTIFY_SOCKET");
-        self.server = Some(spawn(command, Signal::SIGKILL, show_mount)?);
+        self.server = Some(spawn(command, Signal::SIGKILL, prepare)?);
         while !self.is_told_to_stop()? {}
         Ok(())
     }
@@ -94,6 +103,7 @@ impl Children {
             let _all_have_ended = killpg(pid_of(&server), Signal::SIGKILL);
             server.wait()?;
         }
+        drop(self.group);
         if let Some(mut node) = self.node
             && node.try_wait()?.is_none()
         {

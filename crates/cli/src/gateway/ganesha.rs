@@ -3,7 +3,8 @@
 use std::fs;
 use std::process::Command;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
+use ipnet::IpNet;
 
 use super::{Arguments, Places, Server, WHOLE_VOLUME};
 
@@ -19,7 +20,7 @@ pub const SERVER: Server = Server {
 fn prepare(arguments: &Arguments, places: &Places) -> Result<Command> {
     ensure!(arguments.include.is_none(), "only Samba takes more settings; leave out --include");
     let (state, export) = (places.state.display(), places.export.display());
-    let clients = Vec::from_iter(arguments.clients.iter().map(ToString::to_string)).join(", ");
+    let clients = Result::<Vec<_>>::from_iter(arguments.clients.iter().map(entry))?.join(", ");
     // NFS changes a name at once, so the node's refusal reaches the client, and one export is enough.
     let access = if arguments.publish.is_empty() { "RO" } else { "RW" };
     let text = format!(
@@ -38,6 +39,8 @@ EXPORT {{
     # With less, Linux 6.1 never finishes listing a busy folder by version 3.
     PrefReaddir = 131072;
     SecType = sys;
+    # A request names its own user, so only a workstation's root may send one.
+    PrivilegedPort = true;
     FSAL {{ Name = VFS; }}
     CLIENT {{ Clients = {clients}; Access_Type = {access}; }}
 }}
@@ -46,7 +49,20 @@ EXPORT {{
     let settings = places.state.join("ganesha.conf");
     fs::write(&settings, text)?;
     let mut command = Command::new(SERVER.program);
-    command.args(["-F", "-L", "STDERR", "-f"]).arg(settings);
+    // Without `-x` it drops an export that it cannot read, and goes on.
+    command.args(["-F", "-x", "-L", "STDERR", "-f"]).arg(settings);
     command.arg("-p").arg(places.state.join("ganesha.pid"));
+    // Each handle has the loop device's UUID, and libblkid's cache may have that of its last user.
+    command.env("BLKID_FILE", "/dev/null");
     Ok(command)
+}
+
+/// Ganesha reads only prefixes from 1 to 99.
+fn entry(network: &IpNet) -> Result<String> {
+    Ok(match network.prefix_len() {
+        0 => Vec::from_iter(network.subnets(1)?.map(|half| half.to_string())).join(", "),
+        bits if bits == network.max_prefix_len() => network.addr().to_string(),
+        1..100 => network.to_string(),
+        _ => bail!("NFS-Ganesha takes no prefix of over 99 bits; list the addresses of {network}"),
+    })
 }

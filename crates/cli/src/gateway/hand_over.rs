@@ -1,10 +1,10 @@
 //! `hand-over`: changes which side writes a folder.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use glockworks_format::{Side, check_cluster, hand_over};
 use glockworks_runtime::block_on;
 
-use super::{folder_name, gateway_name};
+use super::{folder_name, gateway_name, name_at_the_top};
 use crate::claim;
 use crate::config::ConfigArgument;
 use crate::volume::{open_offline, users};
@@ -15,7 +15,7 @@ pub struct Arguments {
     #[command(flatten)]
     config: ConfigArgument,
     /// The name of a folder at the top of the volume
-    #[arg(value_parser = folder_name)]
+    #[arg(value_parser = name_at_the_top)]
     folder: String,
     /// Let only that gateway's workstations write it
     #[arg(long, group = "side", value_name = "NAME", value_parser = gateway_name)]
@@ -34,6 +34,9 @@ pub struct Arguments {
 
 pub fn run(arguments: &Arguments) -> Result<()> {
     let Arguments { folder, to_gateway, fence_crashed, .. } = arguments;
+    if to_gateway.is_some() {
+        folder_name(folder).context("no gateway could publish that folder")?;
+    }
     let config = arguments.config.load()?;
     let side = to_gateway.as_deref().map_or(Side::FARM, Side::of_gateway);
     let inodes = block_on(async {

@@ -109,7 +109,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     ensure!(folder.try_lock().is_ok(), "a gateway is using {} already", places.state.display());
     let command = (server.prepare)(arguments, &places)?;
 
-    let mut children = Children::new()?;
+    let mut children = Children::new(&places.state)?;
     let outcome = (|| {
         if children.start_node(node(arguments, &config.path(), &places)?, &places.state)? {
             for folder in &arguments.publish {
@@ -175,7 +175,9 @@ fn node(arguments: &Arguments, config: &Path, places: &Places) -> Result<Command
     let mut command = Command::new(std::env::current_exe()?);
     command.arg("mount").arg("--config").arg(config).arg(&places.mount);
     command.arg(format!("--gateway={}", arguments.name)).args(["--protocol", protocol.get_name()]);
-    command.args((!arguments.publish.is_empty()).then_some("--publishes"));
+    command.args(arguments.publish.iter().map(|folder| format!("--publish={folder}")));
+    // A workstation waits for a server that is slow, and takes an error for final.
+    command.arg("--hard");
     command.args(arguments.node_name.iter().map(|name| format!("--name={name}")));
     command.args(arguments.address.map(|address| format!("--address={address}")));
     Ok(command)
@@ -203,10 +205,15 @@ fn gateway_name(text: &str) -> Result<String> {
     Ok(text.into())
 }
 
-/// It is a share's name too, and goes into the server's settings.
-fn folder_name(text: &str) -> Result<String> {
+fn name_at_the_top(text: &str) -> Result<String> {
     let name = text.trim_matches('/');
     ensure!(!name.contains('/'), "give only the name of a folder at the top of the volume");
+    Ok(name.into())
+}
+
+/// It is a share's name too, and goes into the server's settings.
+fn folder_name(text: &str) -> Result<String> {
+    let name = &*name_at_the_top(text)?;
     let is_plain = |it: char| it.is_alphanumeric() || "-_. ".contains(it);
     ensure!(
         name.chars().all(is_plain) && !name.is_empty() && name == name.trim_matches(['.', ' ']),

@@ -24,6 +24,8 @@ oplocks = no
 level2 oplocks = no
 # So that the farm's readers wait for a workstation's exclusive lock.
 posix locking = yes
+# Or a lock on the farm would refuse a read, or the writes of a save that has emptied its file.
+strict locking = no
 ";
 
 const PUBLISHED: &str = "\

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use glockworks_cluster::TraceFile;
 use glockworks_format::Side;
 use glockworks_machine::linux::procfs;
+use glockworks_machine::linux::server_group::ServerGroup;
 use glockworks_mount::{FileServer, MountSettings, NodeSettings, Restrictions};
 use glockworks_runtime::{block_on, spawn};
 use nix::errno::Errno;
@@ -60,12 +61,14 @@ pub struct Arguments {
     #[arg(long, hide = true)]
     await_controller: bool,
     /// Makes this the private mount of the gateway of that name.
-    #[arg(long, hide = true, requires = "protocol")]
+    #[arg(long, hide = true, requires_all = ["protocol", "server_group"])]
     gateway: Option<String>,
     #[arg(long, hide = true, requires = "gateway")]
     protocol: Option<crate::gateway::Protocol>,
     #[arg(long, hide = true, requires = "gateway")]
-    publishes: bool,
+    publish: Vec<String>,
+    #[arg(long, hide = true, requires = "gateway")]
+    server_group: Option<PathBuf>,
     /// Where the volume appears
     #[arg(value_name = "FOLDER")]
     mount_point: PathBuf,
@@ -141,16 +144,26 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             // A farm on one machine has its own proof, and must never reset that machine.
             watchdog: config.nodes.watchdog.clone().filter(|_| !address.is_loopback()),
             awaits_controller: arguments.await_controller,
-            file_server: arguments.gateway.as_ref().zip(arguments.protocol).map(
-                |(name, protocol)| FileServer {
-                    side: Side::of_gateway(name),
-                    protocol: protocol.into(),
-                    publishes: arguments.publishes,
-                },
-            ),
+            file_server: file_server(arguments)?,
         };
         Ok(glockworks_mount::run(&environment, settings).await?)
     })
+}
+
+fn file_server(arguments: &Arguments) -> Result<Option<Rc<FileServer>>> {
+    let Arguments {
+        gateway: Some(name), protocol: Some(protocol), server_group: Some(path), ..
+    } = arguments
+    else {
+        return Ok(None);
+    };
+    Ok(Some(Rc::new(FileServer {
+        side: Side::of_gateway(name),
+        protocol: (*protocol).into(),
+        published: arguments.publish.clone(),
+        group: ServerGroup::open(path)
+            .with_context(|| format!("cannot read {}", path.display()))?,
+    })))
 }
 
 pub fn check_mount_point(mount_point: &Path) -> Result<()> {

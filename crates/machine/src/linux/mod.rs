@@ -21,6 +21,7 @@ pub mod own_mount;
 pub mod procfs;
 pub mod quiet;
 pub mod regions;
+pub mod server_group;
 mod shelves;
 pub mod stakes;
 pub mod starvation;

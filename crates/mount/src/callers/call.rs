@@ -15,6 +15,8 @@ use glockworks_supervisor::Listing;
 use nix::errno::Errno;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use super::file_servers::FileServer;
+
 /// Fails with `EIO` if it is dropped unanswered, as all are when the node is fenced.
 pub struct Call {
     pub request: Request,
@@ -26,6 +28,8 @@ pub struct Call {
     pub before_reply: Option<Box<dyn FnOnce() -> Result<(), Errno>>>,
     /// Where the supervisor has no other way to fail it.
     pub listing: Option<Box<Listing>>,
+    /// The server whose mount this is.
+    pub server: Option<Rc<FileServer>>,
     /// It is a change, from [an NFS or SMB server](super::file_servers).
     pub never_syncs: bool,
     /// Given in place of `EIO`, where the kernel would turn that into a lasting verdict.
@@ -75,6 +79,7 @@ impl Call {
             machine,
             before_reply: None,
             listing: None,
+            server: None,
             never_syncs: false,
             is_owed: true,
             is_delivered: false,
@@ -151,6 +156,9 @@ impl Call {
 
     pub fn fail(&mut self, error: Errno) {
         if std::mem::take(&mut self.is_owed) {
+            if let Some(server) = &self.server {
+                server.end_if_misled_by(error, &self.request.header);
+            }
             let may_pass = matches!(error, Errno::EIO | Errno::ENOTCONN);
             let error = self.passing_error.filter(|_| may_pass).unwrap_or(error);
             self.machine.fail(self.request.header.unique, error);

@@ -5,6 +5,9 @@
 //! its changes is committed before its reply. See journal/an-nfs-servers-changes.md.
 
 use glockworks_fs::interface::Side;
+use glockworks_fuse::abi::{InHeader, opcode};
+use glockworks_machine::linux::server_group::ServerGroup;
+use nix::errno::Errno;
 
 use super::Callers;
 
@@ -14,12 +17,35 @@ pub enum Protocol {
     Smb,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 pub struct FileServer {
     pub side: Side,
     pub protocol: Protocol,
-    /// Whether root may make folders for it at the top of the volume.
-    pub publishes: bool,
+    /// The names of its folders at the top of the volume.
+    pub published: Vec<String>,
+    pub group: ServerGroup,
+}
+
+impl FileServer {
+    pub fn publishes(&self, name: &[u8]) -> bool {
+        self.published.iter().any(|it| it.as_bytes() == name)
+    }
+
+    /// A server expects the errors of a local disk. Where it would make a false answer of one, its
+    /// client gets a closed connection instead. See journal/a-servers-errors.md.
+    pub(super) fn end_if_misled_by(&self, error: Errno, request: &InHeader) {
+        use opcode::{GETATTR, GETXATTR, LOOKUP, OPENDIR, READDIR, READLINK};
+        let may_be_listing =
+            matches!(request.opcode, LOOKUP | GETATTR | GETXATTR | READLINK | OPENDIR | READDIR);
+        match error {
+            Errno::ENOTCONN => self.group.end(),
+            // Samba would leave the name out, or end the list. Each connection has its own process.
+            Errno::EIO if self.protocol == Protocol::Smb && may_be_listing => {
+                self.group.end_member(request.thread);
+            }
+            _ => {}
+        }
+    }
 }
 
 impl Callers {

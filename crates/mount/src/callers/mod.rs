@@ -38,7 +38,7 @@ pub struct Callers {
     /// The threads whose last walk through a hot directory was for an open that writes, and may create.
     opening_outputs: RefCell<FxHashSet<u32>>,
     /// On a gateway's mount, every caller is this.
-    pub file_server: OnceCell<FileServer>,
+    pub file_server: OnceCell<Rc<FileServer>>,
 }
 
 impl Callers {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use glockworks_fs::access::{Credentials, Rights};
-use glockworks_fs::interface::{Error, InodeId, Operations};
+use glockworks_fs::interface::{Error, InodeId, Operations, Side};
 use glockworks_runtime::sleep;
 use nix::errno::Errno;
 
@@ -37,6 +37,7 @@ impl<F: Operations> OpenFiles<F> {
     /// Tries each handle once before it returns.
     pub async fn reopen_files(self: &Rc<Self>) {
         self.durability.borrow_mut().note_incarnation(self.cx.filesystem.incarnation());
+        self.catch_up_on_sides().await;
         let survivors = self.survivors();
         let (_, left) = self.reopen_each(&survivors).await;
         self.guard_survivors();
@@ -52,6 +53,30 @@ impl<F: Operations> OpenFiles<F> {
             tracing::warn!(handles = left.len(), "some open files are out of reach; still trying");
             self.cx.parked.spawn(Rc::clone(self).keep_reopening(left));
         }
+    }
+
+    /// `hand-over` runs while a fenced node is away, and its kernel keeps what is open or entered.
+    async fn catch_up_on_sides(&self) {
+        let (protections, edition) = (&self.metadata.protections, self.cx.filesystem.edition());
+        if protections.borrow().edition.is_some_and(|it| it != edition) {
+            let all = Vec::from_iter(protections.borrow().inodes());
+            for some in all.chunks(REOPENED_AT_ONCE) {
+                let _stay_unknown = join_all(some.iter().map(|&it| self.read_side(it))).await;
+            }
+        }
+        protections.borrow_mut().edition = Some(edition);
+    }
+
+    async fn read_side(&self, inode: InodeId) -> Outcome {
+        let file = self.cx.filesystem.attributes(inode).await.map(|it| it.value);
+        let side = file.as_ref().map_or(Side::UNKNOWN, |it| Side::of_inode(it.mode, it.device));
+        self.metadata.protections.borrow_mut().note_side(inode, side);
+        Ok(file.map(drop)?)
+    }
+
+    /// Whether this mount's side writes the inode.
+    pub(crate) fn is_on_our_side(&self, inode: InodeId) -> bool {
+        self.metadata.protections.borrow().side(inode) == self.gateway.callers.side()
     }
 
     /// Call as a stop begins. A holder may end on the errors that follow, and leave its work running.
@@ -135,6 +160,12 @@ impl<F: Operations> OpenFiles<F> {
     }
 
     async fn open_and_claim(self: &Rc<Self>, handle: u64, inode: InodeId) -> Outcome {
+        if !self.is_on_our_side(inode) && self.handles.borrow().can_write(handle) {
+            self.read_side(inode).await?;
+            if !self.is_on_our_side(inode) {
+                return Err(Errno::EROFS.into());
+            }
+        }
         let file = self.cx.filesystem.open(Credentials::ROOT, inode, Rights::NONE).await?;
         self.pass_over_own_deaths(inode, file.losses);
         // This needs requests to be served, which they may not be yet, so it must not be waited for.

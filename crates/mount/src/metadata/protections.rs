@@ -16,6 +16,8 @@ pub struct Protections {
     lost_lists: FxHashMap<InodeId, Instant>,
     /// The writing side of each that is a gateway's.
     sides: FxHashMap<InodeId, Side>,
+    /// That of the volume from which the sides were read.
+    pub edition: Option<u64>,
 }
 
 #[derive(Clone, Copy)]

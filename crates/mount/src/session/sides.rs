@@ -2,13 +2,14 @@
 //! clients remember of their own files can be made untrue, and nothing that they remember of the
 //! others can lead to a write. See journal/one-writing-side.md.
 //!
-//! An inode has its maker's side, which changes only while nothing is mounted. So no lock is needed.
+//! An inode has its maker's side, which changes only while no node is a member. So no lock is needed,
+//! but a mount that was fenced meanwhile must catch up, which `handles::reopening` does.
 
 use std::rc::Rc;
 
 use glockworks_fs::access::{ListKind, Protection};
 use glockworks_fs::interface::{Operations, Side};
-use glockworks_fuse::abi::{LockIn, ROOT_NODE, opcode};
+use glockworks_fuse::abi::{LockIn, MakeDirectoryIn, ROOT_NODE, opcode};
 use glockworks_fuse::request::Request;
 use nix::errno::Errno;
 
@@ -32,7 +33,9 @@ impl<F: Operations> Session<F> {
                 [(!is_harmless).then_some(header.node), None]
             }
             opcode::MKDIR if header.node == ROOT_NODE && header.user == 0 => {
-                return server.is_some_and(|it| !it.publishes);
+                let mut rest = request.clone();
+                let name = rest.take::<MakeDirectoryIn>().and_then(|_| rest.take_name());
+                return server.is_some_and(|it| !name.is_ok_and(|name| it.publishes(&name)));
             }
             _ if request.opens_to_write() => [Some(header.node), None],
             _ => changed,
