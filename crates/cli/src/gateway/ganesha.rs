@@ -27,7 +27,7 @@ fn prepare(arguments: &Arguments, places: &Places) -> Result<Command> {
         r#"# Written by `glockworks gateway` at each start.
 NFS_CORE_PARAM {{ Protocols = 3, 4; Enable_RQUOTA = false; Enable_NLM = false; mount_path_pseudo = true; }}
 # By 4.2, Linux 6.12 would be given zeros in place of a file's bytes.
-NFSV4 {{ RecoveryRoot = "{state}"; Delegations = false; Graceless = true; Only_Numeric_Owners = true; Minor_Versions = 0, 1; }}
+NFSV4 {{ RecoveryRoot = "{state}"; Delegations = false; Only_Numeric_Owners = true; Minor_Versions = 0, 1; }}
 # Ganesha hears of no other node's changes, so caching is left to the node.
 MDCACHE {{ Dir_Chunk = 0; Cache_FDs = false; LRU_Run_Interval = 1; Reaper_Work = 2000; }}
 EXPORT {{
