@@ -21,7 +21,7 @@ The server's record locks end with its process, and only Ganesha knows of the gr
 
 | Option | Result |
 |---|---|
-| No grace period (@@A@@, reverted by @@B@@) | The reclaim is refused, with `NFS4ERR_NO_GRACE`. But `nfs-lock-returns-after-another-holder` then shows: a second workstation is granted the exclusive lock before the first has heard of its loss. That trades a torn read for two writers. The job is still let in, and the change is now never finished |
+| No grace period (957a80a8, reverted by 723739c7) | The reclaim is refused, with `NFS4ERR_NO_GRACE`. But `nfs-lock-returns-after-another-holder` then shows: a second workstation is granted the exclusive lock before the first has heard of its loss. That trades a torn read for two writers. The job is still let in, and the change is now never finished |
 | A mark on the volume for each lock, which the farm's locks wait for | Built in an earlier attempt, whose commits were lost. Testers then found that marks were left behind, that a lapsed lock came back, and that a lock failed at a limit. A `SIGTERM` to Ganesha still freed the locks |
 | The farm's locks wait whenever the gateway is away or in its grace period | Reasoned only. It needs no mark, but each restart would fail every HDF5 reader of a published file for up to 90 s, and a stopped gateway would for good |
 | The two sides' locks never meet | Reasoned only. The farm could then read half a change with no fault at all |
