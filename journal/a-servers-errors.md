@@ -15,7 +15,7 @@ Samba and Ganesha expect the errors of a local disk. Samba [leaves out of a list
 
 | Option | Verdict |
 |---|---|
-| A hard mount alone | It turns an outage of the disk into a wait. A crash, a fencing, a dead node's locks and damage still give errors |
+| A hard mount alone | It turns an outage of the disk into a wait. A crash, a fencing, silent masters, a dead node's locks and damage still give errors |
 | The gateway kills the server sooner | It hears of a death only when the node's last thread has gone, and the supervisor when the first has. A head start is no order |
 | The node tries a failed call again for good | Reasoned only. It cannot help at a crash, and damage would hang the workstation |
 | Kill whoever makes a call that fails | It would kill root's shell on the gateway too. The supervisor also fails calls whose callers it never saw |
@@ -34,6 +34,8 @@ Ganesha passes an `EIO` on as an error, which is a true answer, so it is left al
 
 A thread with `SIGKILL` pending never returns from its call, so nobody waits for the server to go.
 The server starts after the node, so its group's number is passed in a file. The gateway keeps that locked while the number is the server's, and each start makes a new one. So a supervisor that lingers cannot kill a successor's server, or a stranger.
+
+**Wrong guess:** I expected a plain kill of the node beside three listers to show the short listing on 0.7.0. In two runs it did not, since the gateway killed Samba in time. With the gateway paused it showed in two of two, so the tests pause it.
 
 ## The cost
 

@@ -1685,3 +1685,10 @@ One promise was narrowed without a change to any test: [the limit on an append's
 A model that had not written it read it against the commit (a2169451). **It is as strict.** Every other command is judged as before, and `remove` must both fail and say "only root may do this".
 That refusal comes from the folder of records, so this test shows nothing about a user's rights once root has opened `remove` to users.
 The only other change to tests in the last three commits (f36f6cda) adds two scripts of open bugs, and replaces no check.
+
+## 0.8.0
+
+| Change | Why |
+|---|---|
+| The tests' NFS clients send from a port under 1024 | The gateway now refuses others. No check has changed |
+| `nfs-writes-folder-that-is-not-published` differs from the tester's script | The gateway now refuses to start, so it requires that refusal, follows its advice, and makes the same check twice |
