@@ -20,7 +20,7 @@ The export has `PrivilegedPort = true`. No option turns that off, since modes wo
 
 ## The cost
 
-A client that sends from a higher port is refused: one with `noresvport`, macOS without `resvport`, or one behind a router that rewrites ports. The tests' own clients now send from a low port.
+A client that sends from a higher port is refused: one with `noresvport`, macOS without `resvport`, or one behind a router that rewrites ports. The tests' own clients now send from a low port. With Linux 6.12 as the workstation, the cases of [`by-linux.py`](../../tests/bugs/by-linux.py) end as before: 48 are right or refused, and 4 are as on ext4 (one run).
 
 ## The test
 

@@ -28,7 +28,7 @@ The node has the list. Root can make only those folders at the top. An NFS gatew
 
 ## The cost
 
-To withdraw one folder of several by NFS takes a `hand-over`, and so a stop of the farm. When an NFS gateway joins, it reads each folder at the top of the volume once.
+To withdraw one folder of several by NFS takes a `hand-over`, and so a stop of the farm. When an NFS gateway joins, it reads each folder at the top of the volume once. `glockworks remove` now always fails on a gateway's mount. It used to work there if it came first, and then took its folder of records from the farm for good.
 
 ## The test
 
