@@ -46,7 +46,7 @@ pub struct NodeSettings {
     /// Whether to wait for good, in place of failing, while the fence agent cannot give a status.
     pub awaits_controller: bool,
     /// Makes it a gateway's mount.
-    pub file_server: Option<FileServer>,
+    pub file_server: Option<Rc<FileServer>>,
     /// The device that resets this machine if it has no lease and its kernel is not clean.
     pub watchdog: Option<PathBuf>,
 }
@@ -97,7 +97,7 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
     let stop_joining = stop_joining.shared();
 
     settings.member.sentry = mount.cache().gateway.link.sentry();
-    if let Some(server) = settings.file_server {
+    if let Some(server) = settings.file_server.clone() {
         mount.cache().gateway.callers.file_server.get_or_init(|| server);
     }
     mount.report_to(&environment.observer);
@@ -118,7 +118,7 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
             settings.member.origin = mount.leftovers.origin();
             let node = Incarnation::begin(environment, &settings, &mount, stop_joining.clone());
             let Some(node) = node.await? else { return Ok(()) };
-            if let Some(server) = settings.file_server
+            if let Some(server) = &settings.file_server
                 && let Err(refusal) = publishing::take_side(&node, server, stop.clone()).await
             {
                 let _has_served_nothing = node.leave().await;
@@ -160,6 +160,7 @@ async fn live(environment: &Environment, mut settings: NodeSettings) -> Result<(
         }
     };
     let outcome = serve.await;
+    mount.cache().gateway.callers.file_server.get().inspect(|it| it.group.end());
     match outcome {
         Ok(()) => mount.close().await,
         Err(_) => mount.fail().await,
