@@ -294,7 +294,7 @@ impl Inode {
     pub fn add_lent_blocks(&mut self, count: u64) -> bool {
         let sum = self.lent_blocks() + count;
         let is_free = self.quota_tree().is_some()
-            && self.extras() & Self::KEEPS_ROOM == 0
+            && !self.keeps_room()
             && sum < 1 << Self::LENT_BLOCKS.count_ones();
         if is_free {
             self.set_lent_blocks(sum);
@@ -312,6 +312,10 @@ impl Inode {
         if self.quota_tree().is_some() {
             self.set_extras(Self::LENT_BLOCKS, Self::KEEPS_ROOM);
         }
+    }
+
+    pub fn keeps_room(&self) -> bool {
+        self.extras() & Self::KEEPS_ROOM != 0
     }
 
     /// The innermost tree with a quota that a live inode is counted in.

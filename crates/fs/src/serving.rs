@@ -121,6 +121,10 @@ pub(crate) fn start_serving(reaper: &Rc<Reaper>) {
                 (Some(reaper), Ok(Message::Recount(recount))) => {
                     return encode(&Box::pin(report_counts(&reaper.peers, recount)).await.ok());
                 }
+                (Some(reaper), Ok(Message::CallInPromises(budget))) => {
+                    reaper.hosts.call_in_promises(Some(budget)).await;
+                    return Bytes::new();
+                }
                 (Some(reaper), Ok(Message::Unwalked(top, inode))) => {
                     reaper.peers.unwalked.add(top, inode);
                     return Bytes::new();

@@ -1,8 +1,7 @@
-# needs: kind=waits cores=2 seconds=120
+# needs: kind=waits cores=2 seconds=40
 """The store is on XFS and has one snapshot. A program rewrites a file through a mapping, with an `msync` after each mebibyte, until the store's host is full.
 Nobody gets ENOSPC. The `msync` gives EIO after 25 s, and another node's read of that file waits as long, or fails too.
-Right: "If it fills, writes give `ENOSPC` until you delete one" (backup.md), and reads go on (P53).
-Cause: `write_segment` (crates/fs/src/volume/contents.rs) charges only a `write` for its overwrite. Stores go on into the reserve, until their node's commit is refused and waits.
+Right: "If it fills, writes give `ENOSPC` until you delete one" (backup.md), so a fault gives SIGBUS. Every store before it is kept, and reads go on (P53).
 With CONTROL=1 the file is rewritten by `pwrite`."""
 from tools import *
 HOST, MEBIBYTES = "/dev/shm/host", 330
@@ -26,13 +25,23 @@ def main():
     def write(byte):
         for at in range(MEBIBYTES): os.pwrite(cache, byte * (1 << 20), at << 20), os.fsync(cache)
     def store(byte):
-        view = mmap.mmap(cache, 0)
-        for _ in range(MEBIBYTES): view.write(byte * (1 << 20)), view.flush()
+        synced = mmap.mmap(-1, 8)
+        def job():
+            view = mmap.mmap(cache, 0)
+            for count in range(1, MEBIBYTES + 1):
+                view.write(byte * (1 << 20))
+                if error := attempt(view.flush): return getattr(errno, error)
+                struct.pack_into("q", synced, 0, count << 20)
+        end = wait(fork(job))
+        if end != -signal.SIGBUS: return errno.errorcode.get(end)
+        (length,) = struct.unpack("q", synced)
+        with open(M[2] + "/cache", "rb") as file: assert length > 0 and file.read(length) == byte * length
+        return "SIGBUS"
     write(b"1"), gw("snapshot", "create", "monday", "--config", DIR).check_returncode(), time.sleep(2)
     outcomes = [timed("the rewrite", write if os.environ.get("CONTROL") else store, b"2")]
     outcomes += [timed(f"another node's read of {name}", read, name) for name in ("/texture", "/cache")]
     print(*logged("waits for room")[:2], *logged("marked dead"), *logged("the block store failed"), sep="\n")
-    assert set(outcomes) <= {"ENOSPC", 100000, "EIO"}
+    assert set(outcomes) <= {"ENOSPC", "SIGBUS", 100000, "EIO"}
     return "EIO" in outcomes
 
 

@@ -52,10 +52,12 @@ fn a_failed_asynchronous_write_does_not_cut_off_other_nodes_appends() {
         there.write_all(b"confirmed").and_then(|()| there.sync_all()).unwrap();
         expected.extend(b"confirmed");
         if error == Errno::ENOSPC {
-            assert!(
-                rustix::fs::fallocate(&filler, rustix::fs::FallocateFlags::empty(), 0, 4 << 30)
-                    .is_err()
-            );
+            // A long allocation may give up while there is still room.
+            for step in [256 << 20, 1 << 20, 4096] {
+                let (flags, end) =
+                    (rustix::fs::FallocateFlags::empty(), || filler.metadata().unwrap().len());
+                while rustix::fs::fallocate(&filler, flags, end(), step).is_ok() {}
+            }
         }
         assert_eq!(write_asynchronously(&here, address, data.len()), Err(error));
         assert_eq!(fs::read(farm.on(1, "log")).unwrap(), expected, "after {error}");

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, chown};
 use std::path::Path;
 
 use nix::sys::statvfs::statvfs;
@@ -21,12 +21,12 @@ fn assert_over<T>(outcome: std::io::Result<T>) {
     assert_eq!(outcome.err().map(|error| error.kind()), Some(ErrorKind::QuotaExceeded));
 }
 
-/// A file's record of losses does not tell a quota from a full volume.
-#[track_caller]
-fn assert_no_room(outcome: std::io::Result<()>) {
-    assert!(
-        [ErrorKind::QuotaExceeded, ErrorKind::StorageFull].contains(&outcome.unwrap_err().kind())
-    );
+/// Stores to one page after another, up to the first that would give `SIGBUS`. Returns how many bytes.
+fn paint(mapping: &mut memmap2::MmapMut, byte: u8) -> usize {
+    let memory = File::options().write(true).open("/proc/self/mem").unwrap();
+    let store =
+        |page: &&mut [u8]| memory.write_all_at(&[byte; 4096], page.as_ptr().addr() as u64).is_ok();
+    mapping.chunks_mut(4096).take_while(store).count() * 4096
 }
 
 /// Returns how many megabytes it wrote, and synced, before it was refused.
@@ -61,9 +61,10 @@ fn a_shows_limit_holds_on_every_node_through_a_crash_and_a_restart() {
     #[expect(unsafe_code, reason = "mapping a file")]
     // SAFETY: nothing else uses the file.
     let mut mapping = unsafe { memmap2::MmapMut::map_mut(&frame) }.unwrap();
-    assert!(mapping.iter().all(|&byte| byte == 0), "a full quota does not stop a reader");
-    mapping.fill(3);
-    assert_no_room(mapping.flush());
+    let read = fs::read(show(2, "frame")).unwrap();
+    assert!(read == vec![0; MEGABYTE], "a full quota does not stop a reader");
+    assert_eq!(paint(&mut mapping, 3), 0);
+    mapping.flush().unwrap();
     drop((mapping, frame));
     let expected = json!({ "quotas": [{
         "tree": "/show", "user": null, "counting": false,
@@ -174,8 +175,11 @@ fn df_and_status_show_a_quota_and_a_mapping_that_reads_takes_none_of_it() {
     };
     eventually("status says who has the most", seconds(20), names_the_show);
 
-    mapping.fill(1);
-    assert_no_room(mapping.flush());
+    let painted = paint(&mut mapping, 1);
+    assert!((2 * MEGABYTE..=5 * MEGABYTE / 2).contains(&painted), "{painted} bytes found room");
+    mapping.flush().unwrap();
+    let kept = fs::read(show(0, "shot/frame")).unwrap();
+    assert!(kept[..painted].iter().all(|&byte| byte == 1), "an accepted store is lost");
     drop((mapping, frame));
     // Loans that go back as the node leaves can still be on its list of blocks to free.
     let report = farm.stop_and_check();

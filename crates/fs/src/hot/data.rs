@@ -10,7 +10,7 @@ use super::appends::offsets_before;
 use super::{Answer, End, Serial, Site};
 use crate::interface::{Error, PAGE_BYTES};
 use crate::setback::{Attempt, Setback};
-use crate::volume::contents::{Segment, write_segment};
+use crate::volume::contents::{Segment, write_only_over_data, write_segment};
 use crate::volume::file::{Layout, locate, pages_of, regular_file};
 use crate::volume::shortage::Search;
 use crate::volume::{Owner, Transaction, View};
@@ -141,6 +141,12 @@ impl Site<'_> {
                     // A page of a mapping may have failed on the strength of an older search.
                     if matches!(error, Error::NoSpace | Error::OverQuota) && segment.may_grow {
                         search = Search::Never;
+                    }
+                    if segment.may_fit_in_part(&error) {
+                        let write = |change: &mut Transaction| {
+                            write_only_over_data(change, self.inode(), segment)
+                        };
+                        let _is_reported_as_lost_anyway = Box::pin(self.transact(write)).await;
                     }
                     outcomes.push(Err(error.into()));
                 }

@@ -130,13 +130,13 @@ impl Demoting {
     }
 
     /// Call when `pages` have been recalled for another node. Their late stores so far go into the
-    /// file first. Any that follow must be checked against what that node does. Then their loans end.
+    /// file first. Any that follow must be checked against what that node does. Then their room goes.
     ///
     /// The inode's lock must still be here, since the inode may be read into the cache.
     pub(super) async fn let_pages_go(&self, state: &InodeState, pages: Range<u64>) {
         self.settle_late_stores(state, pages.clone()).await;
         self.hosts.forget_room(state, &pages);
-        self.hosts.repay(state, &pages).await;
+        self.hosts.give_up_room(state, &pages).await;
     }
 
     async fn settle_late_stores(&self, state: &InodeState, pages: Range<u64>) {

@@ -170,6 +170,7 @@ impl<'a> Site<'a> {
             Work::Declare(it) => Box::pin(self.take_statement(*it)).await.map(Answer::Losses),
             Work::CountLosses => Box::pin(self.count_losses()).await.map(Answer::Losses),
             Work::Lend(pages) => Box::pin(self.lend(pages)).await,
+            Work::Weigh(pages) => Box::pin(self.weigh(pages)).await,
             Work::Repay(runs) => Box::pin(self.take_back(runs)).await,
             Work::Commit => {
                 self.rest_on_all_changes();
@@ -281,6 +282,7 @@ impl<'a> Site<'a> {
             | Work::Declare(_)
             | Work::CountLosses
             | Work::Lend(_)
+            | Work::Weigh(_)
             | Work::Repay(_)
             | Work::Prepare { .. }
             | Work::Withdraw

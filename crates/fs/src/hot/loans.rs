@@ -32,6 +32,7 @@ use crate::volume::file::{PAGE, pages_of, regular_file};
 use crate::volume::shape::{allocate_ahead, cut_out};
 use crate::volume::shortage::Search;
 use crate::volume::space::Room;
+use crate::volume::unwritten::ZEROS;
 use crate::volume::{Step, Transaction};
 
 /// For one transaction, and the runs of one message.
@@ -100,12 +101,13 @@ pub(super) fn pieces_of(run: Range<u64>) -> impl Iterator<Item = Range<u64>> {
     run.step_by(MOST_PAGES as usize).map(move |start| start..end.min(start + MOST_PAGES))
 }
 
-/// Only zeros and inline bytes do, so most fills need not ask.
-fn may_lack_a_block(first: u64, data: &[u8]) -> bool {
-    (first..).zip(data.chunks(PAGE)).any(|(page, bytes)| {
+/// The runs of pages that may. Only zeros and inline bytes do, so most fills need not ask.
+pub(super) fn may_lack_blocks(first: u64, data: &[u8]) -> Vec<Range<u64>> {
+    let zeros = (first..).zip(data.chunks(PAGE)).filter(|&(page, bytes)| {
         let inline = if page == 0 { INLINE_BYTES_MAX as usize } else { 0 };
-        bytes.get(inline..).is_some_and(|rest| !rest.is_empty() && rest.iter().all(|&it| it == 0))
-    })
+        bytes.get(inline..).is_some_and(|rest| !rest.is_empty() && ZEROS.starts_with(rest))
+    });
+    RangeSet::from_iter(zeros.map(|(page, _)| page..page + 1)).into_iter().collect()
 }
 
 impl Hosts {
@@ -117,7 +119,7 @@ impl Hosts {
         data: &Bytes,
     ) -> Attempt<()> {
         let pages = pages_of(first * PAGE_BYTES, data.len());
-        if self.has_room(state, &pages) || !may_lack_a_block(first, data) {
+        if self.has_room(state, &pages) || may_lack_blocks(first, data).is_empty() {
             return Ok(());
         }
         for pages in pieces_of(pages) {
@@ -163,8 +165,20 @@ impl Hosts {
         ))
     }
 
-    /// Call when `pages` have been recalled, before their locks leave.
-    pub(super) async fn repay(self: &Rc<Self>, state: &InodeState, pages: &Range<u64>) {
+    /// Call when `pages` have been recalled, before their locks leave. The only way in which room that
+    /// was not used goes back with a lock, so none goes while its page is on the way to a host.
+    pub(super) async fn give_up_room(self: &Rc<Self>, state: &InodeState, pages: &Range<u64>) {
+        let promises = &self.node.space.promises;
+        if let Some(deferred) = state.deferred()
+            && (self.loans.has_any_of(state.id) || promises.has_any_of(state.id))
+        {
+            deferred.outbox.drain().await;
+        }
+        promises.end(state.id, pages);
+        self.repay(state, pages).await;
+    }
+
+    async fn repay(self: &Rc<Self>, state: &InodeState, pages: &Range<u64>) {
         if !self.loans.has_any_of(state.id) && state.notes.find::<Repaying>().is_none() {
             return;
         }
@@ -192,8 +206,9 @@ impl Site<'_> {
     /// With no master there is no new group, so the fault waits as any call does.
     pub(super) async fn lend(&self, pages: &Range<u64>) -> Attempt<Answer> {
         match self.find_blocks(pages).await {
-            // The fault may only be reading. A store is refused when it is written back.
-            Err(Setback::Failed(Error::OverQuota)) => Ok(Answer::Lent(Vec::new())),
+            Err(Setback::Failed(Error::OverQuota)) if !self.hosts.node.promises_room() => {
+                Ok(Answer::Lent(Vec::new()))
+            }
             lent => lent.map(Answer::Lent),
         }
     }

@@ -24,7 +24,7 @@ use crate::interface::{Error, InodeId};
 use crate::node::lock_of;
 use crate::setback::{Attempt, Setback};
 use crate::signal::Signal;
-use crate::volume::contents::{Segment, write_segment};
+use crate::volume::contents::{Segment, write_only_over_data, write_segment};
 use crate::volume::file::pages_of;
 
 const BATCH_BYTES: usize = 1 << 20;
@@ -117,9 +117,10 @@ impl Hosts {
             outbox.bytes.update(|queued| queued - bytes);
             outbox.delivered.update(|delivered| delivered + count);
             for (Posted { segment, waiter, .. }, outcome) in batch.into_iter().zip(outcomes) {
-                // A page that is refused, as by a quota, leaves its block lent.
+                // A page that is refused leaves its block lent.
                 if outcome.is_ok() && !segment.may_grow {
-                    self.loans.take(state.id, &pages_of(segment.offset, segment.data.len()));
+                    let pages = pages_of(segment.offset, segment.data.len());
+                    self.note_room_used(state.id, &pages, true);
                 }
                 if let Err(Err(Setback::Failed(error))) = waiter.send(outcome)
                     && !segment.may_grow
@@ -187,7 +188,7 @@ impl Hosts {
                     self.record_loss(inode, error.into());
                     self.locks.note_refused_pages(state, pages);
                 } else {
-                    self.loans.take(inode, &pages);
+                    self.note_room_used(inode, &pages, false);
                 }
                 written
             }
@@ -211,6 +212,12 @@ impl Hosts {
                 Err(Setback::Failed(error)) if error == LockError::TimedOut.into() => {
                     excuse.get_or_insert_with(|| self.node.member.begin_long_job());
                     sleep(RETRY_PAUSE).await;
+                }
+                Err(Setback::Failed(error)) if segment.may_fit_in_part(&error) => {
+                    let write =
+                        self.node.transact(|change| write_only_over_data(change, inode, segment));
+                    let _is_reported_as_lost_anyway = Box::pin(write).await;
+                    return Err(error.into());
                 }
                 written => return written,
             }

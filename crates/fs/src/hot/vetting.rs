@@ -93,7 +93,7 @@ impl Message<Work> {
             Self::ReadChunk(inode, bytes) => is_inode(*inode, geometry) && is_within_a_chunk(bytes),
             Self::Deputise(..) | Self::Reserve(..) => true,
             Self::Quotas(table) => table.fits(geometry),
-            Self::Draw(_) | Self::Recount(_) => true,
+            Self::Draw(_) | Self::Recount(_) | Self::CallInPromises(_) => true,
             Self::Grown(growth) => growth.is_well_formed(),
             Self::Moving { from, to } => {
                 [from.0, to.directory, to.parent].iter().all(|&it| is_inode(it, geometry))
@@ -124,9 +124,10 @@ impl Work {
             Self::Insert { name, .. } | Self::Remove { name, .. } => check_name(name),
             Self::Rename { from, to, .. } => check_name(from).and(check_name(to)),
             Self::Move(work) => check_name(&work.from.1).and(check_name(&work.to.1)),
-            Self::Locate(pages) | Self::MayStore(pages) | Self::Prepare { pages, .. } => {
-                require(is_run(pages))
-            }
+            Self::Locate(pages)
+            | Self::MayStore(pages)
+            | Self::Prepare { pages, .. }
+            | Self::Weigh(pages) => require(is_run(pages)),
             Self::Lend(pages) => require(is_loan(pages)),
             Self::Repay(runs) => {
                 require(runs.len() <= loans::MOST_RUNS && runs.iter().all(is_loan))
@@ -162,6 +163,11 @@ impl Work {
             (Self::Commit | Self::Repay(_) | Self::Withdraw, Answer::Done) => true,
             (Self::Lend(pages), Answer::Lent(runs)) => {
                 runs.iter().all(|it| is_loan(it) && pages.start <= it.start && it.end <= pages.end)
+            }
+            (Self::Weigh(pages), Answer::Unwritten((runs, _))) => {
+                runs.iter()
+                    .all(|it| pages.start <= it.start && it.start < it.end && it.end <= pages.end)
+                    && runs.is_sorted_by(|one, next| one.end <= next.start)
             }
             (Self::Scrub { from, .. }, Answer::Scrubbed(found)) => {
                 found.next.is_none_or(|next| next / PAGE_BYTES > *from)

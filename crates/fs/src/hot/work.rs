@@ -20,6 +20,7 @@ use crate::volume::contents::Segment;
 use crate::volume::entries::Child;
 use crate::volume::file::Layout;
 use crate::volume::losses::Statement;
+use crate::volume::promises::Payers;
 
 /// It is followed by the host's time, in nanoseconds, and from level 16 by [a verdict](Work::brings_a_verdict).
 pub(crate) type Reply = Attempt<Answer>;
@@ -151,6 +152,8 @@ pub(crate) enum Work {
     },
     /// A `Declare` of nothing, which waits a while for a commit that is made anyway. From level 16.
     Withdraw,
+    /// Which of these pages need [a promise](super::promises) of room. From level 17.
+    Weigh(Range<u64>),
 }
 
 impl Work {
@@ -249,6 +252,8 @@ pub(crate) enum Answer {
     /// Replaces `Met` and `EarlyMet` from level 16, and [tells](super::proposals) a size. It has the
     /// extras only while it travels.
     Joined(Option<Extras>, Attributes, Interest, u64),
+    /// The runs of pages that have no data, and who would be charged for writing them. From level 17.
+    Unwritten((Vec<Range<u64>>, Option<Payers>)),
 }
 
 /// The attributes that an earlier release does not expect.

@@ -19,6 +19,7 @@ use std::time::Duration;
 use futures::future::LocalBoxFuture;
 use glockworks_cluster::{Deadline, Kind, LockId, Member, Mode, Request, Wait};
 use glockworks_format::Geometry;
+use glockworks_net::LEVEL_OF_0_8;
 use glockworks_runtime::{Tasks, sleep, yield_now};
 
 use self::inode_pool::InodePool;
@@ -63,6 +64,8 @@ pub(crate) trait Remedies {
     fn recall_claims(self: Rc<Self>, directory: InodeId, slot: Option<u32>) -> Remedy;
     /// For [`Want::Allowance`].
     fn draw_allowance(self: Rc<Self>, budget: Budget, growth: i64, search: Search) -> Remedy;
+    /// For a treasurer that has promises of its own in the way.
+    fn call_in_promises(self: Rc<Self>, budget: Budget) -> Remedy;
 }
 
 #[derive(Default)]
@@ -95,7 +98,7 @@ impl Node {
         })
     }
 
-    fn remedies(&self) -> Result<Rc<dyn Remedies>> {
+    pub(crate) fn remedies(&self) -> Result<Rc<dyn Remedies>> {
         self.remedies.upgrade().ok_or(Error::Fenced)
     }
 
@@ -114,6 +117,11 @@ impl Node {
     /// Whether this node knows that the volume has the feature, and so that no earlier release uses it.
     pub(crate) fn has_checksums(&self) -> bool {
         self.storage.features.get().has_checksums()
+    }
+
+    /// While some node may be of an earlier release, a quota judges a store as it is written back.
+    pub(crate) fn promises_room(&self) -> bool {
+        self.member.view().level >= LEVEL_OF_0_8
     }
 
     /// See [`Settings::far_round_trip`]. The disk's distance stands for that of the other machines.
@@ -239,6 +247,7 @@ impl Node {
                 change.has_new_version = has_new_version;
                 change.starts_sums = has_room_for_sums && self.has_checksums();
                 change.has_checksums = self.has_checksums();
+                change.stores_are_promised = changes && self.promises_room();
                 change.author = Some(self.member.slot());
                 body(change)
             };

@@ -17,6 +17,7 @@ use super::Peers;
 use super::allowances::{Draw, Recount};
 use super::watchers::Word;
 use crate::interface::{InodeId, MovedDirectory};
+use crate::volume::charges::Budget;
 use crate::volume::file::SIZE_MAX;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -82,6 +83,8 @@ pub(crate) enum Message<W> {
     Unwalked(Account, InodeId),
     /// As `Shrunk`, for a size that was told and that the file never had. From level 16.
     TakenBack(InodeId),
+    /// For a node that has promised pages room under this budget. Its answer is empty. From level 17.
+    CallInPromises(Budget),
 }
 
 impl<W: Serialize> Message<W> {

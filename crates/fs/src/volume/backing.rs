@@ -90,6 +90,13 @@ impl Backing {
         }
     }
 
+    /// For promised pages that have been written, maybe by another node. The disk's next word replaces it.
+    pub(crate) fn note_used(&self, bytes: u64) {
+        let lessen =
+            |it: Headroom| Headroom { free_bytes: it.free_bytes.saturating_sub(bytes), ..it };
+        self.headroom.update(|headroom| headroom.map(lessen));
+    }
+
     pub(crate) fn is_out_of_date(&self) -> bool {
         let (at, bytes_since) = self.asked.get();
         bytes_since >= ASK_AFTER_BYTES || at.elapsed() >= ASK_AFTER

@@ -47,6 +47,9 @@ pub(crate) struct Allowance {
     pub(crate) ceiling: Cell<Option<i64>>,
     /// A grant from before this is void.
     pub(crate) recalled_in: Cell<Round>,
+    /// Promised pages that hosts have written since then. They are in those nodes' counts, but the
+    /// treasurer's book still has them in this allowance.
+    pub(crate) passed_on: Cell<i64>,
     pub(crate) shortage: Shortage,
 }
 
@@ -64,6 +67,12 @@ pub(crate) struct Limits {
 impl Limits {
     pub(crate) fn table(&self) -> Option<Rc<Table>> {
         self.table.borrow().clone()
+    }
+
+    /// For an inode that is in a tree. A node that joined while the first quota was being announced
+    /// looks for the table from now on.
+    pub(crate) fn table_in_use(&self) -> Rc<Table> {
+        self.table().unwrap_or_else(|| self.adopt(Table::default()))
     }
 
     /// Returns whichever is newer.
@@ -89,9 +98,16 @@ pub(crate) fn counts_for(at: &mut Transaction, account: Account) -> Step<counts:
     }
 }
 
-pub(crate) fn spent(at: &mut Transaction, table: &Table, (account, measure): Budget) -> Step<i64> {
-    let counts = counts_for(at, account)?;
-    Ok(measure.of(table.total(&counts, account)))
+pub(crate) fn is_limited(table: &Table, (account, measure): Budget) -> bool {
+    table.quotas.get(&account).is_some_and(|quota| measure.of(quota.limit) != NO_LIMIT)
+}
+
+/// All that this node's allowance must cover.
+pub(crate) fn spent(at: &mut Transaction, table: &Table, budget: Budget) -> Step<i64> {
+    let ((account, measure), space) = (budget, at.space);
+    let counted = measure.of(table.total(&counts_for(at, account)?, account));
+    let passed_on = space.limits.allowance(budget).passed_on.get();
+    Ok(counted.saturating_add(space.promises.under(table, budget) + passed_on))
 }
 
 pub(crate) fn move_to_tree(
@@ -137,18 +153,16 @@ pub(super) fn enter(
         counts::add(change, change.slot_tree(), difference)?;
     }
     let limits = &change.space.limits;
-    // A node that joined while the first quota was being announced looks for the table from now on.
-    let table = limits.table().unwrap_or_else(|| limits.adopt(Table::default()));
+    let table = limits.table_in_use();
     if !may_be_refused {
         return Ok(());
     }
     let spread = |(inner, amount)| table.outward(inner).map(move |it| (it, amount));
     for (account, growth) in net(differences().flat_map(spread)) {
-        let Some(quota) = table.quotas.get(&account) else { continue };
         for measure in [Measure::Blocks, Measure::Files] {
             let (budget, growth) = ((account, measure), measure.of(growth));
             if growth > 0
-                && measure.of(quota.limit) != NO_LIMIT
+                && is_limited(&table, budget)
                 && Some(spent(change, &table, budget)?) > limits.allowance(budget).ceiling.get()
             {
                 let search = change.search;

@@ -19,7 +19,7 @@ use super::space;
 use super::sums::{self, Funding};
 use super::windows::allocate_at_end;
 use super::{Step, Stop, Transaction, Want};
-use crate::interface::{InodeId, PAGE_BYTES};
+use crate::interface::{Error, InodeId, PAGE_BYTES};
 
 /// Leaves room in an inode for a name in doubt, or a receipt or two.
 pub(crate) const INLINE_BYTES_MAX: u64 = 256;
@@ -250,6 +250,9 @@ pub(crate) fn write_segment(
         }
         write_blocks(change, inode, offset, &data, size)?;
     }
+    if !segment.may_grow {
+        change.honour_promise();
+    }
     if offset < size {
         change.note_writer(inode)?;
     }
@@ -258,6 +261,25 @@ pub(crate) fn write_segment(
     touch(stored);
     if segment.drop_privileges {
         drop_privileges(stored);
+    }
+    Ok(())
+}
+
+/// For a mapping's pages that have been refused room. Those that replace data need none, and must not
+/// be lost with their neighbours.
+pub(crate) fn write_only_over_data(
+    change: &mut Transaction,
+    inode: InodeId,
+    segment: &Segment,
+) -> Step<()> {
+    let (bytes, pages) = (segment.bytes(), pages_of(segment.offset, segment.data.len()));
+    for extent in extents::map(change, change.tree(inode), pages)?.iter().filter(|it| !it.unwritten)
+    {
+        let offset = bytes.start.max(extent.logical * PAGE_BYTES);
+        let end = bytes.end.min(extent.logical_end() * PAGE_BYTES);
+        let data =
+            segment.data.slice((offset - bytes.start) as usize..(end - bytes.start) as usize);
+        write_segment(change, inode, &Segment { offset, data, ..*segment })?;
     }
     Ok(())
 }
@@ -311,6 +333,13 @@ pub(crate) struct Segment {
 }
 
 impl Segment {
+    /// Whether it is from a mapping, and [some of it](write_only_over_data) may fit after all.
+    pub(crate) fn may_fit_in_part(&self, refusal: &Error) -> bool {
+        !self.may_grow
+            && self.data.len() > PAGE
+            && matches!(refusal, Error::NoSpace | Error::OverQuota)
+    }
+
     pub(crate) fn bytes(&self) -> Range<u64> {
         self.offset..self.offset.saturating_add(self.data.len() as u64)
     }

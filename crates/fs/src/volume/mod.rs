@@ -25,6 +25,7 @@ pub(crate) mod losses;
 pub(crate) mod opens;
 mod overwrites;
 mod patient;
+pub(crate) mod promises;
 pub(crate) mod reaping;
 pub(crate) mod shape;
 pub(crate) mod shortage;

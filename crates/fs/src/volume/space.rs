@@ -14,6 +14,7 @@ use glockworks_format::{BlockKind, Blocks, BlocksMut, Geometry, GroupHeader, Pla
 use super::backing::Backing;
 use super::charges::Limits;
 use super::claimed::Rolls;
+use super::promises::Promises;
 use super::reaping::Reaping;
 use super::shortage::{Search, Shortage};
 use super::windows::Windows;
@@ -74,6 +75,7 @@ pub(crate) struct Space {
     pub(crate) ran_low: Signal,
     pub(crate) backing: Backing,
     pub(crate) limits: Limits,
+    pub(crate) promises: Promises,
     pub(crate) reaper: Reaping,
     pub(crate) rolls: Rolls,
     /// Once this commit is durable, so is every claimant, and every name that is not claimed.
@@ -99,6 +101,7 @@ impl Space {
             ran_low: Signal::default(),
             backing: Backing::default(),
             limits: Limits::default(),
+            promises: Promises::default(),
             reaper: Reaping::default(),
             rolls: Rolls::default(),
             last_footing: Cell::default(),

@@ -140,6 +140,8 @@ pub(crate) struct Transaction<'a> {
     pub(crate) author: Option<u32>,
     /// The volume has that feature, and with it times of birth and of opens.
     pub(crate) has_checksums: bool,
+    /// Every node [promises](super::promises) a page its room before a mapping can store to it.
+    pub(crate) stores_are_promised: bool,
     /// Its changes are thrown away even if it succeeds.
     pub(crate) is_rehearsal: bool,
     pub(crate) search: Search,
@@ -182,6 +184,7 @@ impl<'a> Transaction<'a> {
             is_a_loan: false,
             author: None,
             has_checksums: false,
+            stores_are_promised: false,
             is_rehearsal: false,
             search,
             zeroed_pages: 0..0,
@@ -293,6 +296,11 @@ impl<'a> Transaction<'a> {
         if !self.may_use_reserve {
             self.refusable = Some(inode);
         }
+    }
+
+    /// Call last for a mapping's stores. Their program can no longer be refused.
+    pub(super) fn honour_promise(&mut self) {
+        self.refusable.take_if(|_| self.stores_are_promised);
     }
 
     /// Compares each inode with what it was, so that no change can forget to be counted.

@@ -10,6 +10,7 @@ use glockworks_format::extents::{self, Extent};
 use super::charges::end_loans;
 use super::contents::write_pages;
 use super::file::PAGE;
+use super::losses::record_of;
 use super::space::Room;
 use super::sums::Funding;
 use super::{Step, Stop, Transaction, Want};
@@ -17,7 +18,7 @@ use crate::interface::{InodeId, PAGE_BYTES};
 
 /// As many as the largest write has.
 pub(crate) const BLOCKS_PER_TRANSACTION: u64 = 256;
-pub(super) static ZEROS: [u8; PAGE] = [0; PAGE];
+pub(crate) static ZEROS: [u8; PAGE] = [0; PAGE];
 
 /// For a `piece` of an unwritten extent that this transaction writes.
 pub(crate) fn mark_written(change: &mut Transaction, inode: InodeId, piece: Extent) -> Step<()> {
@@ -26,8 +27,15 @@ pub(crate) fn mark_written(change: &mut Transaction, inode: InodeId, piece: Exte
     if end_loans(change, inode, piece.length.into())? {
         change.answer_to_quotas(inode);
     }
-    extents::mark_written(change, tree, page..piece.logical_end()).map_err(|stop| match stop {
-        Stop::Wants(Want::Room(Room::Blocks, search)) => {
+    let usual = change.room;
+    // Zeros would turn a whole advance into data, which never goes back.
+    if !record_of(change, inode)?.advances.is_empty() {
+        change.room = Room::Loans;
+    }
+    let split = extents::mark_written(change, tree, page..piece.logical_end());
+    change.room = usual;
+    split.map_err(|stop| match stop {
+        Stop::Wants(Want::Room(Room::Blocks | Room::Loans, search)) => {
             Stop::Wants(Want::RoomToSplit { inode, page, search })
         }
         other => other,

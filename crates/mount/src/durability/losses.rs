@@ -7,6 +7,9 @@
 //! - every handle that was opened before the first sync learnt of the loss, as on a local disk;
 //! - every thread that had changed the inode, so that a neighbour's sync cannot use up its error.
 //!
+//! A store names no thread. So any thread may have made one through a handle that can be mapped and
+//! that was open at the loss, unless it began after the first sync through such a handle.
+//!
 //! `syncfs` follows the same rule, with the whole mount in place of an inode. It comes with no handle,
 //! so every process that was running when the first one learnt of the loss is taken to have had one.
 //! One from outside our process namespace, such as the machine's own `sync`, fails after any loss.
@@ -41,6 +44,8 @@ struct Loss {
     reported_at: Option<HandleNumber>,
     told_handles: FxHashSet<HandleNumber>,
     untold_authors: FxHashSet<u32>,
+    /// The threads that may have lost a store, once they have been listed.
+    untold_storers: Option<FxHashSet<u32>>,
 }
 
 impl Loss {
@@ -52,13 +57,25 @@ impl Loss {
         }
         untold_authors.extend(authors);
         let told_handles = FxHashSet::default();
-        Self { error, happened_at: newest, reported_at: None, told_handles, untold_authors }
+        Self {
+            error,
+            happened_at: newest,
+            reported_at: None,
+            told_handles,
+            untold_authors,
+            untold_storers: None,
+        }
     }
 
     fn tell(&mut self, handle: HandleNumber, thread: u32, newest: HandleNumber) -> Option<Errno> {
         let is_old = handle <= *self.reported_at.get_or_insert(newest);
         let is_news_to_handle = is_old && self.told_handles.insert(handle);
-        (self.untold_authors.remove(&thread) || is_news_to_handle).then_some(self.error)
+        let is_news_to_storer = self
+            .untold_storers
+            .as_mut()
+            .is_some_and(|it| handle <= self.happened_at && it.remove(&thread));
+        (self.untold_authors.remove(&thread) || is_news_to_handle || is_news_to_storer)
+            .then_some(self.error)
     }
 }
 
@@ -103,10 +120,25 @@ impl Losses {
         newest: HandleNumber,
         authors: &[u32],
     ) -> Option<InodeId> {
-        let happened_at = self.of_inodes.get(&inode).map_or(0, |own| own.happened_at);
+        let own = self.of_inodes.get_mut(&inode);
+        let own = own.map(|it| (it.happened_at, it.untold_storers.take())).unwrap_or_default();
         let forgotten = self.note_for_inode(inode, error, newest, authors);
-        self.of_inodes.entry(inode).and_modify(|loss| loss.happened_at = happened_at);
+        self.of_inodes
+            .entry(inode)
+            .and_modify(|loss| (loss.happened_at, loss.untold_storers) = own);
         forgotten
+    }
+
+    /// Whether a sync through this handle, which stores may have come through, must list the threads.
+    pub fn lacks_storers(&self, inode: InodeId, handle: HandleNumber) -> bool {
+        let lacks_them = |loss: &Loss| handle <= loss.happened_at && loss.untold_storers.is_none();
+        self.of_inodes.get(&inode).is_some_and(lacks_them)
+    }
+
+    pub fn list_storers(&mut self, inode: InodeId, running: Vec<u32>) {
+        if let Some(loss) = self.of_inodes.get_mut(&inode) {
+            loss.untold_storers.get_or_insert_with(|| running.into_iter().collect());
+        }
     }
 
     /// For an author of a loss by an earlier daemon, which may have told everybody else.
@@ -202,6 +234,21 @@ mod tests {
         }
         assert_eq!(losses.on_closing(FILE, 1), Ok(()));
         assert_eq!(losses.tell(Some(FILE), (4, 50), 4), Ok(()));
+    }
+
+    #[test]
+    fn each_thread_that_shares_a_mapping_is_told_once_but_none_that_begins_later() {
+        let mut losses = Losses::default();
+        losses.note(FILE, Errno::EIO, 1, &[]);
+        assert!(losses.lacks_storers(FILE, 1) && !losses.lacks_storers(FILE, 2));
+        losses.list_storers(FILE, vec![50, 51, 52]);
+        losses.note_from_record(FILE, Errno::EIO, 1, &[]);
+        for thread in [50, 51] {
+            assert_eq!(losses.tell(Some(FILE), (1, thread), 1), LOST);
+            assert_eq!(losses.tell(Some(FILE), (1, thread), 1), Ok(()));
+        }
+        assert_eq!(losses.tell(Some(FILE), (1, 53), 1), Ok(()));
+        assert_eq!(losses.tell(Some(FILE), (2, 52), 2), Ok(()));
     }
 
     #[test]

@@ -305,6 +305,12 @@ impl Handles {
         writer.is_some_and(|it| self.files[&it.inode].is_written_here)
     }
 
+    /// Whether it can be mapped writable, and a page has been written back since it was opened.
+    pub fn may_have_stored(&self, handle: u64) -> bool {
+        let mappable = self.handles.get(&handle).filter(|it| it.access == Access::Both);
+        mappable.is_some_and(|it| self.was_written_back_since(it.inode, it.opened_at))
+    }
+
     /// Whether each of these pages has been written back since the handle was opened.
     pub fn has_stored_to(&self, handle: u64, pages: &Range<u64>) -> bool {
         self.handles.get(&handle).is_some_and(|it| {

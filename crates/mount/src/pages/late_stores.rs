@@ -31,7 +31,7 @@ use super::catches::LONGEST_LOOK;
 use super::file_data::FileData;
 use super::punches::Phase;
 use super::recalls::MINIMUM_HOLD;
-use super::requests::MOST_CHECKS;
+use super::requests::{MOST_CHECKS, Room};
 use super::retained::{COMPARED_AT_ONCE, Difference, FrameId, Retained};
 use crate::admission::deadlines::in_time;
 use crate::barriers::own_calls::Purpose;
@@ -291,7 +291,7 @@ impl<F: Operations> FileData<F> {
             if !self.retained().is_unmerged(difference) {
                 return Ok(());
             }
-            let (mut parts, writable) = self.fetch_pages(inode, &pages, false).await?;
+            let (mut parts, writable) = self.fetch_pages(inode, &pages, Room::None).await?;
             if !writable {
                 return Err(Errno::EIO.into());
             }

@@ -76,6 +76,13 @@ impl<F: Operations> Session<F> {
         }
         // Afterwards, since it may be another call that learns of a loss meanwhile.
         self.collect_losses();
+        if self.files.durability.borrow().losses.lacks_storers(call.inode, handle)
+            && self.files.handles.borrow().may_have_stored(handle)
+        {
+            let look = async |worker: &dyn Worker| worker.threads().await;
+            let running = in_time(self.gateway.machine.start(look)).await?;
+            self.files.durability.borrow_mut().losses.list_storers(call.inode, running);
+        }
         self.files.durability.borrow_mut().report_loss(call.inode, handle, call.thread())?;
         synced?;
         call.reply(&())

@@ -446,6 +446,43 @@ fn a_crash_under_mappers_leaves_a_quota_charged_for_the_stores_alone() {
 }
 
 #[test]
+fn painters_that_run_into_a_quota_use_all_of_it_and_lose_no_store() {
+    const LIMIT: u64 = 60;
+    play(6, async |frame, seed| {
+        frame.limit_pages(LIMIT as i64).await;
+        let painters = [frame.map(0).await, frame.map(1).await, frame.map(2).await];
+        let [host, other, survivor] = frame.roles();
+        // Its promises must die with it, or be called in.
+        let reader = [host, other][seed as usize % 2];
+        frame.does(&painters[reader], Call::Load(3 * STRETCH + 64 * PAGE)).await;
+        let mut living = vec![survivor, host + other - reader];
+        match seed % 3 {
+            0 => living.push(reader),
+            _ => frame.crash(&[reader]).await,
+        }
+        let mut stored = Vec::new();
+        for (&node, offset) in
+            living.iter().cycle().zip((STRETCH..3 * STRETCH).step_by(3 * PAGE as usize))
+        {
+            match frame.stage.call(&painters[node], Call::Store(offset, offset)).await {
+                Ok(_) => stored.push(offset),
+                Err(error) => assert_eq!(error, Errno::EFAULT),
+            }
+        }
+        let count = stored.len() as u64;
+        assert!((LIMIT - OVERHEAD / PAGE..=LIMIT).contains(&count), "{count} pages found room");
+        for offset in stored {
+            let read = frame.does(&painters[survivor], Call::Read(offset)).await;
+            assert_eq!(read, Answer::Number(offset));
+        }
+        for node in living {
+            let _may_tell_of_the_death = frame.stage.call(&painters[node], Call::Close).await;
+        }
+        assert!(frame.charged_pages(survivor).await <= LIMIT + OVERHEAD / PAGE);
+    });
+}
+
+#[test]
 fn a_store_to_what_fallocate_has_set_aside_is_not_refused_by_a_quota() {
     play(4, async |frame, seed| {
         let (painter, is_counted_first) = (frame.map(0).await, seed % 2 == 0);
@@ -454,9 +491,11 @@ fn a_store_to_what_fallocate_has_set_aside_is_not_refused_by_a_quota() {
         }
         frame.does(&painter, Call::Allocate(0, STRETCH, 4 * PAGE)).await;
         frame.limit_pages(if is_counted_first { 1000 } else { 0 }).await;
-        frame.does(&painter, Call::Load(3 * STRETCH)).await;
+        let far = frame.stage.call(&painter, Call::Load(3 * STRETCH)).await;
+        assert_eq!(far, if is_counted_first { Ok(Answer::Number(0)) } else { Err(Errno::EFAULT) });
         frame.limit_pages(0).await;
-        frame.does(&painter, Call::Load(2 * STRETCH)).await;
+        let unless_it_has_a_block = frame.stage.call(&painter, Call::Load(2 * STRETCH)).await;
+        assert!(matches!(unless_it_has_a_block, Ok(Answer::Number(0)) | Err(Errno::EFAULT)));
         frame.does(&painter, Call::Store(STRETCH, 7)).await;
         frame.does(&painter, Call::Sync).await;
         assert_eq!(frame.does(&painter, Call::Read(STRETCH)).await, Answer::Number(7));

@@ -100,6 +100,13 @@ impl Remedies for Names {
         Box::pin(async move { draw(&self.peers, budget, growth, search).await })
     }
 
+    fn call_in_promises(self: Rc<Self>, budget: Budget) -> Remedy {
+        Box::pin(async move {
+            self.hosts.call_in_promises(Some(budget)).await;
+            Ok(())
+        })
+    }
+
     fn recall_claims(self: Rc<Self>, directory: InodeId, slot: Option<u32>) -> Remedy {
         Box::pin(async move { self.hosts.claims.recaller.meet(&self.hosts, directory, slot).await })
     }

@@ -19,7 +19,17 @@ pub(super) struct Book {
     ceilings: BTreeMap<u32, i64>,
 }
 
+fn room(slots: &BTreeMap<u32, i64>, slot: u32, wanted: i64, limit: i64) -> i64 {
+    let others = slots.iter().filter(|&(&other, _)| other != slot);
+    others.fold(limit, |left, (_, &count)| left.saturating_sub(count)).saturating_sub(wanted)
+}
+
 impl Book {
+    /// Whether there would have been room at the recount, had the limit been so.
+    pub(super) fn would_fit(&self, slot: u32, wanted: i64, limit: i64) -> bool {
+        room(&self.counted, slot, wanted, limit) >= 0
+    }
+
     pub(super) fn new(counted: BTreeMap<u32, i64>) -> Self {
         Self { ceilings: counted.clone(), counted }
     }
@@ -27,12 +37,7 @@ impl Book {
     /// For a slot whose count is to reach `wanted`. It also gets a share of what is then left, so
     /// small that half remains if all `nodes` ask.
     pub(super) fn draw(&mut self, slot: u32, wanted: i64, limit: i64, nodes: usize) -> Verdict {
-        let room = |slots: &BTreeMap<u32, i64>| {
-            let others = slots.iter().filter(|&(&other, _)| other != slot);
-            others
-                .fold(limit, |left, (_, &count)| left.saturating_sub(count))
-                .saturating_sub(wanted)
-        };
+        let room = |slots| room(slots, slot, wanted, limit);
         match room(&self.ceilings) {
             left @ 0.. => {
                 let ceiling = wanted.saturating_add(left / (2 * nodes.max(1)) as i64);

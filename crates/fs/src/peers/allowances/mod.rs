@@ -2,8 +2,9 @@
 //!
 //! The oldest node is the *treasurer*. It keeps a [`book`] for each budget, in memory, and gives out
 //! allowances that together fit the limit. When they no longer do, and after any change of the view or
-//! of the quotas, it takes them all back and [`recount`]s. It refuses only after that. It takes no lock
-//! for any of this, so a demote can wait for it.
+//! of the quotas, it takes them all back and [`recount`]s. It refuses only after that, and after
+//! calling in the [promises](crate::volume::promises) that are in the way. It takes no lock for any of
+//! this, so a demote can wait for it.
 
 mod book;
 mod recount;
@@ -22,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 
 use self::book::{Book, Verdict};
-use self::recount::{AtRest, Recent, gather_counts};
+use self::recount::{AtRest, PROMISED, Recent, gather_counts};
 pub(crate) use self::recount::{Recount, exact_counts, recent_counts, report_counts};
 use super::Peers;
 use super::messages::Message;
@@ -36,6 +37,9 @@ const PAUSE_FOR_EACH_NODE: Duration = Duration::from_millis(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// Longer than a treasurer takes, unless its answer has been lost.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(8);
+/// A promise that is not back by then counts as used. Its page may be queued behind the very write
+/// that wants the room.
+const CALL_IN_PATIENCE: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(crate) struct Treasury {
@@ -51,6 +55,10 @@ struct Desk {
     round: Round,
     version: u64,
     not_before: Instant,
+    /// The part of each slot's count that was only promised, if any.
+    promised: BTreeMap<u32, i64>,
+    /// This node's number as it last began to call those in.
+    called_in: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -114,8 +122,8 @@ pub(crate) async fn draw(
     loop {
         let (table, had_litter) = (limits.table().unwrap_or_default(), reaper.has_litter());
         let count =
-            peers.node.inspect(crate::volume::View::Current, |at| spent(at, &table, budget));
-        let wanted = count.await?.saturating_add(growth);
+            || peers.node.inspect(crate::volume::View::Current, |at| spent(at, &table, budget));
+        let wanted = count().await?.saturating_add(growth);
         if Some(wanted) <= allowance.ceiling.get() {
             return Ok(());
         }
@@ -125,7 +133,11 @@ pub(crate) async fn draw(
             Some(treasurer) => ask(peers, treasurer, Message::Draw(request)).await.flatten(),
             None => Some(serve_draw(peers, here, request).await?),
         };
+        let has_fallen =
+            matches!(drawn, Some(Drawn::Refused)) && count().await?.saturating_add(growth) < wanted;
         match drawn {
+            // It has asked for promises too that have since been called in, or counted by their hosts.
+            _ if has_fallen => {}
             _ if limits.table().is_some_and(|it| it.version != table.version) => {}
             Some(Drawn::Ceiling(ceiling, round)) if round >= allowance.recalled_in.get() => {
                 allowance.ceiling.update(|old| old.max(Some(ceiling)));
@@ -168,7 +180,18 @@ pub(crate) async fn serve_draw(peers: &Rc<Peers>, from: Incarnation, draw: Draw)
         if (desk.round.0, desk.version) == (view.epoch, table.version) {
             match desk.book.draw(slot, draw.wanted, limit, nodes) {
                 Verdict::Ceiling(ceiling) => return Ok(Drawn::Ceiling(ceiling, desk.round)),
-                Verdict::Spent if desk.round.1 > asked => return Ok(Drawn::Refused),
+                Verdict::Spent if desk.round.1 > asked => {
+                    let with_promised =
+                        desk.promised.values().fold(limit, |sum, &it| sum.saturating_add(it));
+                    if desk.called_in > asked
+                        || !desk.book.would_fit(slot, draw.wanted, with_promised)
+                    {
+                        return Ok(Drawn::Refused);
+                    }
+                    desk.called_in = peers.node.next_number();
+                    let holders = mounts(&view).filter(|it| desk.promised.contains_key(&it.1));
+                    join_all(holders.map(|it| call_in(peers, it.0, draw.budget))).await;
+                }
                 Verdict::Spent | Verdict::Promised if now() < desk.not_before => {
                     sleep_until(desk.not_before).await;
                     continue;
@@ -177,12 +200,27 @@ pub(crate) async fn serve_draw(peers: &Rc<Peers>, from: Incarnation, draw: Draw)
             }
         }
         // Should this be dropped half done, the old book's grants would be void on some nodes.
-        *desk = Desk::default();
+        let called_in = std::mem::take(&mut *desk).called_in;
         let round = (view.epoch, peers.node.next_number());
         let slots = gather_counts(peers, &view, Recount::Recall(draw.budget, round)).await?;
-        let total = |counts: &[_]| measure.of(table.total(counts, account));
-        let book = Book::new(slots.iter().map(|(&slot, counts)| (slot, total(counts))).collect());
+        let total = |counts: &[_], of| measure.of(table.total(counts, of));
+        let promised = slots.iter().map(|(&slot, counts)| (slot, total(counts, PROMISED)));
+        let promised = BTreeMap::from_iter(promised.filter(|it| it.1 > 0));
+        let used = |counts| total(counts, account).saturating_add(total(counts, PROMISED));
+        let book = Book::new(slots.iter().map(|(&slot, counts)| (slot, used(counts))).collect());
         let not_before = now() + PAUSE_FOR_EACH_NODE * nodes as u32;
-        *desk = Desk { book, round, version: table.version, not_before };
+        *desk = Desk { book, round, version: table.version, not_before, promised, called_in };
     }
+}
+
+async fn call_in(peers: &Rc<Peers>, node: Incarnation, budget: Budget) {
+    let call_in = async {
+        if node != peers.node.member.incarnation() {
+            let message = Message::<()>::CallInPromises(budget).encode();
+            _ = peers.tell_until_heard(node, message, None).await;
+        } else if let Ok(remedies) = peers.node.remedies() {
+            _ = remedies.call_in_promises(budget).await;
+        }
+    };
+    let _or_they_count = timeout(CALL_IN_PATIENCE, call_in).await;
 }

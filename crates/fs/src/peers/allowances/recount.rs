@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use glockworks_cluster::View;
-use glockworks_format::counts::{self, Account, Counts, Totals};
+use glockworks_format::counts::{self, Account, Amount, Counts, Totals};
 use glockworks_format::{Inode, VolumeError};
 use glockworks_runtime::{Instant, now, sleep, timeout};
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,10 @@ use crate::peers::Peers;
 use crate::peers::messages::Message;
 use crate::setback::Attempt;
 use crate::volume::charges::{Budget, Round, counts_for};
+
+/// In the answer to a [`Recount::Recall`], what the node has promised under that budget. No user has
+/// this number, and no node promises anything below level 17.
+pub(super) const PROMISED: Account = Account(u32::MAX as u64);
 
 const PATIENCE: Duration = Duration::from_secs(1);
 const FRESH_FOR: Duration = Duration::from_millis(500);
@@ -66,7 +70,12 @@ pub(crate) async fn report_counts(peers: &Rc<Peers>, recount: Recount) -> Attemp
                 let allowance = at.space.limits.allowance(budget);
                 allowance.ceiling.set(None);
                 allowance.recalled_in.update(|last| last.max(round));
-                counts_for(at, budget.0)
+                allowance.passed_on.set(0);
+                let mut counts = counts_for(at, budget.0)?;
+                let table = at.space.limits.table().unwrap_or_default();
+                let blocks = at.space.promises.under(&table, budget);
+                counts.extend((blocks > 0).then_some((PROMISED, Amount { blocks, files: 0 })));
+                Ok(counts)
             }
         })
         .await
