@@ -40,7 +40,7 @@ Only the first and the last were built.
 - Holes that a node has read count as used, in `statfs` and `st_blocks`, until their blocks go back, and [can fail a write](bugs/small-loans-refuse-write.md). A crash leaves those that were committed with their file, as `fallocate` would.
 - A fault on a hole needs a group with room, so it can wait for the disk or a master, and give `SIGBUS` after 25 s. To [go without](bugs/outage-leaves-hole-without-room.md) lost stores.
 - A hot file has no loans until the cluster is at level 15.
-- The store's own disk is not asked. If that fills, a store is still [refused at its writeback](../docs/corner-cases.md#room).
+- A loan is only the volume's room. That of the quotas and the store is [promised](promising-room.md).
 
 ## Tests that changed
 

@@ -50,7 +50,7 @@ A write to what `fallocate` has set aside must not be refused, and looks just li
 
 A refused writeback at first ended its loan, as every writeback did, so its block stayed with the file and was charged to nobody: `fsck` found 8,449 blocks under a quota of 8,192. A loan now ends only when its page has been written.
 
-The price is that a store past the limit is lost, and only a sync says so. To give `SIGBUS` to a node that has had a writeback refused would stop a storer sooner, but would also kill its readers.
+The price was that a store past the limit was lost, and only a sync said so, until [promises](promising-room.md) ended that. To give `SIGBUS` to a node that has had a writeback refused would stop a storer sooner, but would also kill its readers.
 
 I first kept the count in the field `device`, and every test of quotas passed. That field holds the inode's [writing side](one-writing-side.md). So a tag is now 32 random bits and not the top's id, which leaves room beside it.
 

@@ -1,11 +1,8 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**If stores to a mapping fill the block store's host under a snapshot, `msync` gives `EIO`, and not `ENOSPC`.** That node's commits wait, and other nodes' reads of the file can fail. Delete a snapshot."
-scripts = ["stores-under-snapshot-stop-node"]
+status = "fixed"
 +++
 
-# Stores to a mapping under a snapshot stop their node's commits
+# Stores to a mapping under a snapshot stopped their node's commits
 
 ## How it shows
 
@@ -31,8 +28,13 @@ db415d35 charged written-back pages too, and refused them as P273 says. In one r
 It was taken out again, because it turns this hang into lost data. Stores that now wait, and land once a snapshot is deleted, would be dropped with no `SIGBUS`, so a job that does not sync would end with 0.
 On Ceph P223 promises that they wait, though `ceph-stores-pass-full-ratio` still passed in one run.
 
-Failing the fault instead would fail readers too, since [a fault does not say whether it is a store](spent-reserve-fails-holes.md), and P53 promises that reads go on. That was not built.
+## The fix
+
+While overwrites take room, each page is [promised its room in the store](../promising-room.md) before it is writable, or its fault gives `SIGBUS`. Writebacks are still not charged, so none is dropped. This holds from level 17.
+A fault does not say whether it is a store, so on a full store with a snapshot a reader through a writable mapping gets `SIGBUS` too. Pages that were cached before the store filled [can still wait](store-that-fills-later-loses-stores.md).
+
+A task has no more events: a node goes by the store's last word, less what it has written since.
 
 ## The test
 
-[`stores-under-snapshot-stop-node`](../../tests/bugs/stuck/stores-under-snapshot-stop-node.py) is expected to fail.
+[`stores-under-snapshot-stop-node`](../../tests/bugs/stuck/stores-under-snapshot-stop-node.py). Its mapper is now a child, which may get `SIGBUS`, and all that it synced is read back from another node. `EIO` anywhere still shows the bug.

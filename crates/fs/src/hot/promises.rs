@@ -76,6 +76,7 @@ impl Hosts {
         let search =
             if pages.end - pages.start == 1 { Search::Always } else { Search::UnlessJustFailed };
         if !self.is_within_share(state.id, &needs) {
+            let _waiting = self.node.member.begin_long_job();
             self.call_in_promises(None).await;
             self.node.find_backing(self.wanted_of_the_store(state.id, &needs), search).await?;
         }

@@ -45,6 +45,10 @@ impl Site<'_> {
             return Ok(());
         }
         let record = self.inspect(View::Current, |at| record_of(at, inode)).await?;
+        // They are the host's to give back, whichever node has made them.
+        if !record.advances.is_empty() {
+            self.review_advances();
+        }
         let mut listed = Vec::from_iter(record.keepers.iter().map(|&it| Incarnation(it)));
         listed.retain(|&it| it != this.node.member.incarnation());
         holders.retain(|it| !listed.contains(it));

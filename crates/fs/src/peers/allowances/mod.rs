@@ -57,8 +57,8 @@ struct Desk {
     not_before: Instant,
     /// The part of each slot's count that was only promised, if any.
     promised: BTreeMap<u32, i64>,
-    /// This node's number as it last began to call those in.
-    called_in: u64,
+    /// This node's number as a call-in last ran out of time. Those who had asked by then need not each wait.
+    gave_up: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -167,7 +167,7 @@ pub(crate) async fn serve_draw(peers: &Rc<Peers>, from: Incarnation, draw: Draw)
     let (limits, (account, measure), asked) =
         (&peers.node.space.limits, draw.budget, peers.node.next_number());
     let desk = Rc::clone(peers.treasury.desks.borrow_mut().entry(draw.budget).or_default());
-    let mut desk = desk.lock().await;
+    let (mut desk, mut has_called_in) = (desk.lock().await, false);
     loop {
         let (view, table) = (peers.node.member.view(), limits.table().unwrap_or_default());
         let is_in_step = treasurer(&view) == Some(peers.node.member.incarnation())
@@ -183,14 +183,17 @@ pub(crate) async fn serve_draw(peers: &Rc<Peers>, from: Incarnation, draw: Draw)
                 Verdict::Spent if desk.round.1 > asked => {
                     let with_promised =
                         desk.promised.values().fold(limit, |sum, &it| sum.saturating_add(it));
-                    if desk.called_in > asked
+                    if std::mem::replace(&mut has_called_in, true)
+                        || desk.gave_up > asked
                         || !desk.book.would_fit(slot, draw.wanted, with_promised)
                     {
                         return Ok(Drawn::Refused);
                     }
-                    desk.called_in = peers.node.next_number();
                     let holders = mounts(&view).filter(|it| desk.promised.contains_key(&it.1));
-                    join_all(holders.map(|it| call_in(peers, it.0, draw.budget))).await;
+                    let called_in = join_all(holders.map(|it| call_in(peers, it.0, draw.budget)));
+                    if timeout(CALL_IN_PATIENCE, called_in).await.is_err() {
+                        desk.gave_up = peers.node.next_number();
+                    }
                 }
                 Verdict::Spent | Verdict::Promised if now() < desk.not_before => {
                     sleep_until(desk.not_before).await;
@@ -200,7 +203,7 @@ pub(crate) async fn serve_draw(peers: &Rc<Peers>, from: Incarnation, draw: Draw)
             }
         }
         // Should this be dropped half done, the old book's grants would be void on some nodes.
-        let called_in = std::mem::take(&mut *desk).called_in;
+        let gave_up = std::mem::take(&mut *desk).gave_up;
         let round = (view.epoch, peers.node.next_number());
         let slots = gather_counts(peers, &view, Recount::Recall(draw.budget, round)).await?;
         let total = |counts: &[_], of| measure.of(table.total(counts, of));
@@ -209,18 +212,15 @@ pub(crate) async fn serve_draw(peers: &Rc<Peers>, from: Incarnation, draw: Draw)
         let used = |counts| total(counts, account).saturating_add(total(counts, PROMISED));
         let book = Book::new(slots.iter().map(|(&slot, counts)| (slot, used(counts))).collect());
         let not_before = now() + PAUSE_FOR_EACH_NODE * nodes as u32;
-        *desk = Desk { book, round, version: table.version, not_before, promised, called_in };
+        *desk = Desk { book, round, version: table.version, not_before, promised, gave_up };
     }
 }
 
 async fn call_in(peers: &Rc<Peers>, node: Incarnation, budget: Budget) {
-    let call_in = async {
-        if node != peers.node.member.incarnation() {
-            let message = Message::<()>::CallInPromises(budget).encode();
-            _ = peers.tell_until_heard(node, message, None).await;
-        } else if let Ok(remedies) = peers.node.remedies() {
-            _ = remedies.call_in_promises(budget).await;
-        }
-    };
-    let _or_they_count = timeout(CALL_IN_PATIENCE, call_in).await;
+    if node != peers.node.member.incarnation() {
+        let message = Message::<()>::CallInPromises(budget).encode();
+        _ = peers.tell_until_heard(node, message, None).await;
+    } else if let Ok(remedies) = peers.node.remedies() {
+        _ = remedies.call_in_promises(budget).await;
+    }
 }

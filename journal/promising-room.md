@@ -1,0 +1,46 @@
++++
+topic = "files"
++++
+
+# Promising room to writable pages
+
+**Conclusion.** A node promises a page its room under the quotas and in the store before it hands the page out writable, or the fault fails. The promise lives in that node's memory (`volume::promises`, `hot::promises`).
+No quota refuses a writeback. The volume's own room is still a [loan](lending-blocks-to-holes.md).
+
+## The problem
+
+Quotas and the store were asked at the writeback. So a job [ended well with half a frame](bugs/quota-drops-mapped-frame.md), and stores under a snapshot [stopped their node](bugs/stores-under-snapshot-stop-node.md).
+But the kernel does not say whether a fault is a store, so whatever is asked at the fault is asked of readers too.
+
+## Options
+
+Only the last is in the history. The first was built in an attempt whose commits were lost, and the bugs named beside it are those that its attackers found.
+
+| Option | Against it |
+|---|---|
+| Charge each lent block to the quota, on the disk | A dead reader's loans stayed charged. At level 16 nobody could call a reader's loans in. A plain `read` failed in a full tree |
+| Look at the quota at the fault, but set nothing aside | A job that reads its holes first has no limit |
+| The host of a hot file holds the promises | They are forgotten when the host changes, and an advance would take 16 MiB of the quota for one fault |
+| **The node with the page holds the promise, in memory** | The costs below |
+
+## The rules
+
+- A promise counts against its node's allowance, as if the page were written. It ends when the page has been written, or has gone. So it has one owner, and dies with it.
+- A hot file's host charges the page to its own slot, and is not asked whether it has the allowance. The promiser keeps counting the page until the next recount.
+- Before the treasurer refuses anybody, it has the promises that are in the way called in: their pages are recalled, and only those that were stored to still count. So a mapping can read a frame that is larger than its quota, and an idle reader costs writers nothing.
+- While there is room, a hot file's pages of zeros are taken for holes. Only a node that is short asks the host which are (`Work::Weigh`). So zeros that are data can be overwritten at the limit.
+- A node promises at most its share of the store, by the rule that it has for loans. Beyond that it calls in its own promises.
+- A fill through a handle that cannot store is never refused by a quota or the store. Its pages come with no promise, and are recalled at once.
+- Below level 17 nothing is promised, and a writeback is judged as in 0.7.0.
+
+Since no quota refuses a writeback, any race in this bookkeeping can only exceed a limit, and cannot lose a store.
+
+## The costs
+
+- In a tree with no room at all, a writable mapping gets `SIGBUS` for a hole that it only reads. On a full store it does too, and under a snapshot for any page.
+- A store that lands in a reader's page before its recall is kept, past the limit. A program that races for that on purpose can exceed its quota, slowly. To refuse it would lose the store.
+- A file that has been given to `fallocate` is still charged for its loans on the disk, so a crash can leave those charged.
+- A refusal can take 4 s longer if a call-in is held up.
+- The store does not know of the promises, so [others can take their room](bugs/store-that-fills-later-loses-stores.md).
+
+FIGURES
