@@ -1685,3 +1685,10 @@ One promise was narrowed without a change to any test: [the limit on an append's
 A model that had not written it read it against the commit (a2169451). **It is as strict.** Every other command is judged as before, and `remove` must both fail and say "only root may do this".
 That refusal comes from the folder of records, so this test shows nothing about a user's rights once root has opened `remove` to users.
 The only other change to tests in the last three commits (f36f6cda) adds two scripts of open bugs, and replaces no check.
+
+## 0.8.0
+
+- With [promised room](promising-room.md), a full quota refuses a fault and never a writeback. So two tests in `real/quotas.rs` store through `/proc/self/mem`, and require that the stores stop at the limit and that each accepted one is kept. They used to require a failed `msync`. The first reads its full tree by `read`, and no longer through a writable mapping (P375).
+- For the same reason, `a_store_to_what_fallocate_has_set_aside_is_not_refused_by_a_quota` lets a load from a hole fail at a limit of 0. Its store and its sync must still succeed.
+- `ceph-stores-pass-full-ratio` brings its pages in before the pool fills, since a later fault may give `SIGBUS`. Its verdict is the same, and it is now the stores that wait, and not their first fault. `stores-under-snapshot-stop-node` accepts `SIGBUS`, and now reads back what was synced.
+- `a_failed_asynchronous_write_does_not_cut_off_other_nodes_appends` fills its volume in steps. One long `fallocate` could give up while there was still room, and the write then succeeded.
