@@ -43,4 +43,19 @@ Since no quota refuses a writeback, any race in this bookkeeping can only exceed
 - A refusal can take 4 s longer if a call-in is held up.
 - The store does not know of the promises, so [others can take their room](bugs/store-that-fills-later-loses-stores.md).
 
-FIGURES
+## Figures
+
+For each task of the main job, on 8 nodes. The machine was crowded, so no times were taken.
+
+| | Calls | Lock requests | Commits | Disk requests |
+|---|---|---|---|---|
+| `task-counts-rise`, 0.7.0 | 15.3 | 9.4 | 6.0 | 18.7 |
+| With promises | 15.2 | 9.2 | 5.8 | 18.8 |
+| The yardstick under a quota with room, 0.7.0 | 9.8 | 6.8 | 4.3 | 9.2 |
+| With promises | 9.5 | 5.9 | 4.4 | 9.1 |
+
+Run into a quota that had 25 MiB left, each of the yardstick's 64 processes ended with an error, such as `EDQUOT` or `SIGBUS`. No answer was wrong, nothing hung, and the count was exactly the limit.
+
+## A wrong guess
+
+The treasurer at first called promises in once for all who were waiting. But a reader could promise the room anew before a writer's turn came, and that writer would have been refused. That was found by reading. Now each request has its own call-in, unless one has just run out of time.
