@@ -378,6 +378,7 @@ impl<'a> Site<'a> {
             if let Some(size) = size.filter(|_| size > before && self.hosts.sizes.tells_first())
                 && self.hosts.sizes.watchers(self.state).are_behind(size, Whom::Readers)
             {
+                change.enter_charges()?;
                 untold.set(Some(size));
                 return Err(Setback::Changed.into());
             }

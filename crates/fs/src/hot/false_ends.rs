@@ -2,7 +2,7 @@
 //!
 //! The kernel counts a position from its own size, and no reply can mend it. A failed change can make that
 //! size false in two ways. Whoever grows a file [tells its watchers first](super::proposals), and may then
-//! not grow it. And an append that this node has abandoned may land all the same. There is one rule for both:
+//! not grow it. And a write that has failed on this node may land all the same. There is one rule for both:
 //!
 //! **An append lands away from such a size only if it overlaps another change of the file's size.**
 //!
@@ -23,6 +23,7 @@ use super::client::ANSWER_PATIENCE;
 use super::sizes::Sizes;
 use crate::coherence::InodeState;
 use crate::interface::{Error, InodeId, Result, WriteAt};
+use crate::setback::Attempt;
 
 /// For how long an append looks for a change that overlaps it. Looks are counted, not timed, since a
 /// stall that holds one up holds those changes up too.
@@ -41,6 +42,8 @@ struct Doubts {
     shrinks: Cell<u64>,
     /// If this node's last append was abandoned, the time from which no host will take it.
     abandoned_until: Cell<Option<Instant>>,
+    /// No write that has failed here, and is over, reaches beyond this. A smaller size may lack one.
+    failed_up_to: Cell<u64>,
 }
 
 impl InodeState {
@@ -57,16 +60,18 @@ impl InodeState {
 
     /// For a node that will hear of no more shrinks.
     pub(crate) fn forget_told(&self) {
-        self.notes.find::<Doubts>().inspect(|it| it.greatest_told.set(0));
-    }
-
-    pub(crate) fn note_abandoned_append(&self) {
-        self.notes.get::<Doubts>().abandoned_until.set(Some(now() + ANSWER_PATIENCE));
+        if let Some(doubts) = self.notes.find::<Doubts>() {
+            doubts.greatest_told.set(0);
+            doubts.failed_up_to.set(0);
+        }
     }
 
     /// Its receipt, or the end of the deferral, keeps all earlier ones out.
     pub(crate) fn note_answered_append(&self) {
-        self.notes.find::<Doubts>().inspect(|it| it.abandoned_until.set(None));
+        if let Some(doubts) = self.notes.find::<Doubts>() {
+            doubts.abandoned_until.set(None);
+            doubts.failed_up_to.set(0);
+        }
     }
 
     /// For a truncate, or a recovery, which may have dropped a dead node's last appends. Either is
@@ -91,8 +96,11 @@ impl Sizes {
     }
 
     fn knows_of_a_failure(&self, inode: InodeId) -> bool {
-        self.doubts(inode)
-            .is_some_and(|it| it.is_taken_back.get() || it.abandoned_until.get().is_some())
+        self.doubts(inode).is_some_and(|it| {
+            it.is_taken_back.get()
+                || it.abandoned_until.get().is_some()
+                || it.failed_up_to.get() > 0
+        })
     }
 
     fn is_a_recovery_due(&self) -> bool {
@@ -102,6 +110,40 @@ impl Sizes {
 }
 
 impl Hosts {
+    /// Every size is in doubt until no host would take it. The file's end then bounds the doubt.
+    pub(crate) fn note_abandoned_append(self: &Rc<Self>, state: &InodeState) {
+        let (this, inode, until) = (Rc::clone(self), state.id, now() + ANSWER_PATIENCE);
+        let doubts = state.notes.get::<Doubts>();
+        doubts.abandoned_until.set(Some(until));
+        self.node.tasks.spawn(async move {
+            this.locks.upper.review_size(inode).await;
+            sleep_until(until).await;
+            let stands = || doubts.abandoned_until.get() == Some(until);
+            while stands() {
+                match this.node.call_patiently(async || this.size_now(inode).await).await {
+                    Ok(size) if stands() => {
+                        doubts.abandoned_until.set(None);
+                        this.note_unanswered_growth(inode, size);
+                    }
+                    Err(Error::Unavailable(_)) => sleep(ANSWER_PATIENCE).await,
+                    _ => return,
+                }
+            }
+        });
+    }
+
+    pub(crate) fn note_unanswered_growth(&self, inode: InodeId, end: u64) {
+        if let Some(state) = self.locks.inodes.get(inode) {
+            state.notes.get::<Doubts>().failed_up_to.update(|known| known.max(end));
+        }
+        let upper = Rc::clone(&self.locks.upper);
+        self.node.tasks.spawn(async move { upper.review_size(inode).await });
+    }
+
+    async fn size_now(self: &Rc<Self>, inode: InodeId) -> Attempt<u64> {
+        Ok(self.describe(&*self.locks.lock(inode, Mode::Shared).await?).await?.size)
+    }
+
     /// Has `write` append, for a kernel that takes the file to end at `offset`. Call with no lock held.
     pub(crate) async fn append_from(
         self: &Rc<Self>,
@@ -110,10 +152,12 @@ impl Hosts {
         write: impl AsyncFn(WriteAt) -> Result<u64>,
     ) -> Result<u64> {
         let abandoned_until = self.sizes.doubts(inode).and_then(|it| it.abandoned_until.get());
-        let mut at = match abandoned_until {
-            Some(_) => WriteAt::ExactEnd(offset),
-            None if self.sizes.may_have_been_told(inode, offset) => WriteAt::EndFrom(offset),
-            None => WriteAt::End,
+        let may_lack_a_write = abandoned_until.is_some()
+            || self.sizes.doubts(inode).is_some_and(|it| offset < it.failed_up_to.get());
+        let mut at = match may_lack_a_write {
+            true => WriteAt::ExactEnd(offset),
+            false if self.sizes.may_have_been_told(inode, offset) => WriteAt::EndFrom(offset),
+            false => WriteAt::End,
         };
         let shrinks = self.sizes.shrinks(inode);
         loop {
@@ -130,7 +174,7 @@ impl Hosts {
             if let Some(until) = abandoned_until {
                 Deadline::current().limit(sleep_until(until)).await.or(Err(Error::FalseEnd))?;
             }
-            let is_met = |size| size == offset || size > offset && abandoned_until.is_none();
+            let is_met = |size| size == offset || size > offset && !may_lack_a_write;
             if !Box::pin(self.finds_an_overlap(inode, is_met, shrinks)).await? {
                 tracing::warn!(inode = inode.0, "refused an append that followed a failed write");
                 // The caller's next try must begin at the true end.
@@ -148,7 +192,6 @@ impl Hosts {
         is_met: impl Fn(u64) -> bool,
         shrinks: u64,
     ) -> Result<bool> {
-        let describe = async || self.describe(&*self.locks.lock(inode, Mode::Shared).await?).await;
         let is_undone = || self.sizes.shrinks(inode) != shrinks || self.sizes.is_a_recovery_due();
         let mut first = None;
         let goes_on = |&look: &u32| look < LOOKS || !self.sizes.knows_of_a_failure(inode);
@@ -156,7 +199,7 @@ impl Hosts {
             if is_undone() {
                 return Ok(true);
             }
-            let size = self.node.call(describe).await?.size;
+            let size = self.node.call(async || self.size_now(inode).await).await?;
             if is_met(size) || size != *first.get_or_insert(size) {
                 return Ok(true);
             }

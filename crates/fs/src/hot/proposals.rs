@@ -12,7 +12,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_cluster::Mode;
+use glockworks_cluster::{Deadline, Mode};
 use glockworks_runtime::{now, sleep, timeout};
 
 use super::{Hosts, Site};
@@ -21,7 +21,7 @@ use crate::interface::{Error, InodeId};
 use crate::peers::messages::Message;
 use crate::peers::watchers::{Watchers, Whom};
 use crate::setback::Attempt;
-use crate::signal::Ticket;
+use crate::signal::{Queue, Ticket};
 
 /// Most changes that are given up are sent again within this time, and then make the size true.
 const PATIENCE: Duration = Duration::from_millis(100);
@@ -59,14 +59,50 @@ impl Drop for Proposal {
             drop(ticket);
             // It may have relieved the last of a race.
             this.sizes.start_telling(inode, &watchers, watchers.greatest_size(), Whom::All);
-            loop {
-                sleep(PATIENCE).await;
-                let take_back = async || this.take_size_back(inode, &watchers, size).await;
-                if !matches!(this.node.call_patiently(take_back).await, Err(Error::Unavailable(_)))
-                {
-                    return;
-                }
-            }
+            this.keep_taking_back(inode, &watchers, size).await;
+        });
+    }
+}
+
+/// The same for the holder of the exclusive lock, who tells every watcher.
+pub(super) struct Told<'a> {
+    hosts: &'a Rc<Hosts>,
+    state: &'a InodeState,
+    watchers: &'a Rc<Watchers>,
+    unless_true: Option<u64>,
+}
+
+/// The sizes of one file that this node has told under its exclusive lock, and is taking back.
+#[derive(Default)]
+struct Retractions(Queue);
+
+impl<'a> Told<'a> {
+    pub(super) fn new(
+        hosts: &'a Rc<Hosts>,
+        state: &'a InodeState,
+        watchers: &'a Rc<Watchers>,
+        size: u64,
+    ) -> Self {
+        Self { hosts, state, watchers, unless_true: Some(size) }
+    }
+
+    pub(super) fn come_true(mut self) {
+        self.unless_true = None;
+    }
+}
+
+impl Drop for Told<'_> {
+    fn drop(&mut self) {
+        let Some(size) = self.unless_true else { return };
+        let (this, watchers, inode) =
+            (Rc::clone(self.hosts), Rc::clone(self.watchers), self.state.id);
+        let duties =
+            (this.sizes.taking_back.join(), self.state.notes.get::<Retractions>().0.join());
+        self.hosts.node.tasks.spawn(async move {
+            let _duties = duties;
+            // A size that is still on its way would undo the taking back.
+            this.sizes.tell_watchers(inode, &watchers, size, Whom::All).await;
+            this.keep_taking_back(inode, &watchers, size).await;
         });
     }
 }
@@ -90,6 +126,25 @@ impl Hosts {
         let had_any = !sizes.is_empty();
         let _or_it_is_time = timeout(LONGEST_FAREWELL, sizes.until_all_so_far_have_left()).await;
         had_any
+    }
+
+    /// For a write that has been refused. Call with no lock held.
+    pub(crate) async fn outwait_retractions(&self, inode: InodeId) {
+        if let Some(all) =
+            self.locks.inodes.get(inode).and_then(|it| it.notes.find::<Retractions>())
+        {
+            let _they_go_on = Deadline::current().limit(all.0.until_all_so_far_have_left()).await;
+        }
+    }
+
+    async fn keep_taking_back(self: &Rc<Self>, inode: InodeId, watchers: &Watchers, size: u64) {
+        loop {
+            sleep(PATIENCE).await;
+            let take_back = async || self.take_size_back(inode, watchers, size).await;
+            if !matches!(self.node.call_patiently(take_back).await, Err(Error::Unavailable(_))) {
+                return;
+            }
+        }
     }
 
     async fn take_size_back(

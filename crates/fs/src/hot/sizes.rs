@@ -37,6 +37,7 @@ use glockworks_format::FileType;
 use glockworks_net::LEVEL_OF_0_7;
 use glockworks_runtime::{Instant, Tasks, now, timeout};
 
+use super::proposals::Told;
 use super::{Answer, Deferred, Hosts, Work, answer};
 use crate::coherence::InodeState;
 use crate::coherence::Locks;
@@ -439,6 +440,7 @@ impl Hosts {
         mut body: impl FnMut(&mut Transaction) -> Step<T>,
     ) -> Attempt<T> {
         let (watchers, mut has_no_entry) = (self.sizes.watchers(state), false);
+        let mut told = None;
         loop {
             let (mut untold, mut must_expose) = (None, false);
             let checked = |change: &mut Transaction| {
@@ -454,6 +456,7 @@ impl Hosts {
                     return Err(Setback::Changed.into());
                 }
                 if new > old && watchers.are_behind(new, Whom::All) {
+                    change.enter_charges()?;
                     untold = Some(new);
                     return Err(Setback::Changed.into());
                 }
@@ -468,10 +471,14 @@ impl Hosts {
                 }
                 continue;
             }
+            if outcome.is_ok() {
+                told.take().into_iter().for_each(Told::come_true);
+            }
             if has_no_entry && outcome.is_ok() {
                 self.node.storage.commit(Owner::Inode(state.id)).await?;
             }
             let Some(size) = untold else { return outcome };
+            told = Some(Told::new(self, state, &watchers, size));
             self.sizes.tell_watchers(state.id, &watchers, size, Whom::All).await;
         }
     }

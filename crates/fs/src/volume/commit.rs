@@ -182,7 +182,11 @@ impl<'a> Committer<'a> {
             first.append(&mut second);
             second.append(&mut third);
         }
+        let sent = glockworks_runtime::now();
         self.disk.write_in_steps(Steps { first, second, is_stream }).await?;
+        if !record.is_empty() {
+            storage.last_record.set(Some(sent));
+        }
         if !third.is_empty() {
             self.disk.write_in_steps(Steps { first: third, is_stream, ..Steps::default() }).await?;
         }

@@ -131,6 +131,8 @@ pub(crate) struct Storage {
     /// See [`Self::ride_along`].
     is_riding_along: Cell<bool>,
     quickest_load: Cell<Option<Duration>>,
+    /// When the last record that the disk has taken was sent.
+    last_record: Cell<Option<Instant>>,
     data_reads: Queue,
     pub(crate) summing: Summing,
     pub(crate) onlooker: OnceCell<Onlooker>,
@@ -155,6 +157,7 @@ impl Storage {
             stopped: Cell::new(false),
             is_riding_along: Cell::new(false),
             quickest_load: Cell::default(),
+            last_record: Cell::default(),
             data_reads: Queue::default(),
             summing: Summing::default(),
             onlooker: OnceCell::new(),
@@ -275,6 +278,11 @@ impl Storage {
 
     pub(crate) fn is_durable(&self, commit: u64) -> bool {
         commit <= self.cache.borrow().durable()
+    }
+
+    /// Whether the disk has taken a commit that was sent no longer ago than this.
+    pub(crate) fn has_committed_within(&self, time: Duration) -> bool {
+        self.last_record.get().is_some_and(|sent| sent.elapsed() <= time)
     }
 
     pub(crate) async fn commit_through(&self, number: u64) -> Result<()> {

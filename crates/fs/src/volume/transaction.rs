@@ -296,7 +296,8 @@ impl<'a> Transaction<'a> {
     }
 
     /// Compares each inode with what it was, so that no change can forget to be counted.
-    fn enter_charges(&mut self) -> Step<()> {
+    /// Call it yourself only to learn whether a quota would refuse a change that is then given up.
+    pub(crate) fn enter_charges(&mut self) -> Step<()> {
         let mut changed = SmallVec::<[_; 2]>::new();
         for copy in self.changes.copies.iter().filter(|it| it.place.kind == BlockKind::Inode) {
             let inode = Inode::view(&copy.bytes);

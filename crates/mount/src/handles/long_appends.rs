@@ -4,12 +4,16 @@
 //! last. But it adds a call's whole length to its thread's count of written bytes once, before the
 //! first piece. So two pieces belong to one call if that count is the same for both. A later piece is
 //! written only where the one before it ended. If it is refused, the call is a short write.
+//!
+//! An append of up to 1 MiB needs none of that if its buffer can be read. All of it is then written with
+//! its first piece, in one transaction, so that no crash can tear it.
 
 use std::any::Any;
 use std::cell::RefCell;
 use std::hash::BuildHasher;
 use std::rc::Rc;
 
+use bytes::Bytes;
 use glockworks_fs::interface::Stay;
 use rustc_hash::FxBuildHasher;
 
@@ -46,6 +50,24 @@ pub struct Unfinished {
     /// The thread's count. It is not read for a plain write at the end, until one has raced.
     pub call: Option<u64>,
     pub rest: Option<Rest>,
+    /// The call's bytes that the file has already, and that the kernel has yet to send.
+    pub ahead: Bytes,
+}
+
+/// The threads whose appends were cut short by a piece that may have landed all the same. The kernel
+/// gives them a count in place of the error. They would go on from there, so their next write fails.
+#[derive(Default)]
+pub struct Cut(Vec<u32>);
+
+impl Cut {
+    pub fn note(&mut self, thread: u32) {
+        self.0.truncate(MOST_REFUSED - 1);
+        self.0.insert(0, thread);
+    }
+
+    pub fn take(&mut self, thread: u32) -> bool {
+        self.0.iter().position(|&it| it == thread).map(|at| self.0.remove(at)).is_some()
+    }
 }
 
 /// What is yet to come of an append that keeps the file's lock, so as not to end short.

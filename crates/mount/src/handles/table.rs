@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 
 use super::authors::Authors;
 use super::lockers::Lockers;
-use super::long_appends::{LongWrite, Refused, Unfinished};
+use super::long_appends::{Cut, LongWrite, Refused, Unfinished};
 use super::losses::HeardLosses;
 use super::programs::Claim;
 use crate::durability::HandleNumbers;
@@ -76,6 +76,8 @@ pub(super) struct Handle {
     pub(super) claim: Option<Claim>,
     pub(super) opener: Opener,
     authors: Authors,
+    /// Its open may have made the file, which needs no right to write.
+    has_created: bool,
     /// That of its file's contents, if it is being run.
     version: Option<i64>,
     since: Instant,
@@ -118,6 +120,7 @@ pub(super) struct OpenFile {
     append: Option<Unfinished>,
     long_write: Option<LongWrite>,
     refused: Refused,
+    cut: Cut,
     pub(super) losses: HeardLosses,
     pub(super) is_written_here: bool,
 
@@ -153,6 +156,7 @@ impl Handles {
             claim,
             opener,
             authors: Authors::default(),
+            has_created: false,
             version: None,
             since: glockworks_runtime::now(),
             _while_open: Box::new(while_open(number)),
@@ -300,9 +304,20 @@ impl Handles {
         })
     }
 
-    pub fn may_have_written(&self, handle: u64) -> bool {
-        let writer = self.handles.get(&handle).filter(|it| it.access != Access::Read && !it.broken);
-        writer.is_some_and(|it| self.files[&it.inode].is_written_here)
+    pub fn note_creation(&mut self, handle: u64) {
+        self.handles.entry(handle).and_modify(|it| it.has_created = true);
+    }
+
+    /// For a change other than a write, whose request names no table of descriptors.
+    pub fn note_change(&mut self, handle: u64, thread: u32) {
+        if let Some(it) = self.handles.get_mut(&handle).filter(|it| it.opener.thread != thread) {
+            it.authors = Authors::Others;
+        }
+    }
+
+    pub fn may_have_changed_its_file(&self, handle: u64) -> bool {
+        let intact = self.handles.get(&handle).filter(|it| !it.broken);
+        intact.is_some_and(|it| it.access != Access::Read || it.has_created)
     }
 
     /// Whether each of these pages has been written back since the handle was opened.
@@ -358,6 +373,10 @@ impl Handles {
 
     pub fn refused(&mut self, inode: InodeId) -> Option<&mut Refused> {
         Some(&mut self.files.get_mut(&inode)?.refused)
+    }
+
+    pub fn cut(&mut self, inode: InodeId) -> Option<&mut Cut> {
+        Some(&mut self.files.get_mut(&inode)?.cut)
     }
 
     pub fn is_open(&self, inode: InodeId) -> bool {

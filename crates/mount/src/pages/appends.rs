@@ -13,16 +13,17 @@
 //! An entry of a submission queue may be another write's, so it never makes a write append, nor puts
 //! one over other bytes. A write that stays in doubt is done only if the file ends at its offset.
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use futures::future::OptionFuture;
 use glockworks_fs::interface::{Error, InodeId, Operations, WriteAt};
+use glockworks_runtime::timeout;
 use glockworks_supervisor::HIDDEN_END;
 use nix::errno::Errno;
 
 use super::file_data::FileData;
-use super::long_writes::FULL_PIECE_BYTES;
+use super::long_writes::{FULL_PIECE_BYTES, LONGEST_KEEPING};
 use crate::admission::deadlines::in_time;
-use crate::callers::call::{Call, Outcome};
+use crate::callers::call::{Call, Failure, Outcome};
 use crate::callers::glances::is_seen_in;
 use crate::callers::intents::{Direction, Intent, Piece, Proof};
 use crate::handles::long_appends::{Rest, SEGMENTS_IN_A_PIECE, Unfinished, WRITTEN};
@@ -30,7 +31,7 @@ use crate::handles::long_appends::{Rest, SEGMENTS_IN_A_PIECE, Unfinished, WRITTE
 /// The kernel's function for `write`.
 const PLAIN_WRITE: &str = "ksys_write";
 const COPY: &str = "vfs_copy_file_range";
-/// An append of up to this much keeps the lock from piece to piece. A longer one gives way to others.
+/// An append of up to this much is written at once, or keeps the lock from piece to piece. A longer one gives way to others.
 const WHOLE_APPEND_BYTES: u64 = 1 << 20;
 
 pub struct Write {
@@ -55,8 +56,25 @@ pub struct Placed {
     pub may_be_an_append: bool,
 }
 
+/// What a write leaves behind if it is not answered with success.
+#[derive(Default)]
+pub struct Traces {
+    /// The file has its bytes, up to here.
+    pub end: Option<u64>,
+    /// The file may have them, and the kernel will report the call's earlier pieces in place of the error.
+    hides_its_error: bool,
+}
+
 fn is_certain(intents: &[Intent]) -> bool {
     intents.iter().any(|it| it.proof == Proof::Certain)
+}
+
+/// For the first piece of a call. The result counts that piece too.
+fn length_to_keep_whole(write: &Write, intents: &[Intent]) -> Option<u64> {
+    let direction = write.piece().direction;
+    let lengths = intents.iter().map(|it| it.length.filter(|_| it.appends(direction)));
+    let goes_on = write.data.len() as u64 + 1..=WHOLE_APPEND_BYTES;
+    lengths.min().flatten().filter(|it| goes_on.contains(it))
 }
 
 impl<F: Operations> FileData<F> {
@@ -66,9 +84,19 @@ impl<F: Operations> FileData<F> {
         call: &Call,
         write: &Write,
         is_of_a_long_write: bool,
+        traces: &mut Traces,
     ) -> Outcome<Placed> {
         let (inode, thread, offset) = (call.inode, call.thread(), write.offset);
         let previous = self.files.handles.borrow_mut().replace_append(inode, None);
+        let previous = match previous {
+            Some(begun) if begun.thread == thread && !begun.ahead.is_empty() => {
+                return self.pass_written_piece(inode, write, begun, traces);
+            }
+            previous => previous,
+        };
+        if self.files.handles.borrow_mut().cut(inode).is_some_and(|it| it.take(thread)) {
+            return Err(Errno::EIO.into());
+        }
         if offset >= HIDDEN_END {
             return Box::pin(self.refuse_far_write(call, write)).await;
         }
@@ -109,7 +137,7 @@ impl<F: Operations> FileData<F> {
             (false, false) => Some(WriteAt::Offset(offset)),
             (false, true) => None,
         };
-        let (mut count, mut rest) = (None, None);
+        let (mut count, mut rest, mut whole) = (None, None, None);
         let placed = match OptionFuture::from(at.map(|at| self.write_at(inode, at, write))).await {
             // That call has no flags and one segment, so a short piece is the whole of it.
             None | Some(Err(Error::Misplaced))
@@ -133,14 +161,26 @@ impl<F: Operations> FileData<F> {
                     previous = previous
                         .filter(|it| it.call.zip(count).is_none_or(|(one, other)| one == other));
                 }
-                if previous.is_none() {
-                    rest = Box::pin(self.keep_append_whole(inode, write, &intents)).await?;
+                if previous.is_none()
+                    && let Some(bytes) = length_to_keep_whole(write, &intents)
+                {
+                    whole = Box::pin(self.gather_append(call, write)).await;
+                    if whole.is_none() {
+                        let keeper = Box::pin(self.cx.filesystem.keep_file(inode)).await?;
+                        rest = Some(Rest { bytes, _kept: self.keep_for_a_while(keeper) });
+                    }
                 }
+                traces.hides_its_error = previous.is_some() && is_certain(&intents);
                 let end = previous
                     .as_ref()
                     .map_or(WriteAt::EndFrom(offset), |it| WriteAt::ExactEnd(it.end));
-                let placed = self.place_by_intent(inode, write, &intents, may_be_the_end, end);
-                Box::pin(placed).await.inspect_err(|_| {
+                let all = whole.as_ref().unwrap_or(write);
+                let placed = self.place_by_intent(inode, all, &intents, may_be_the_end, end);
+                Box::pin(placed).await.inspect_err(|failure| {
+                    traces.hides_its_error &= matches!(
+                        failure,
+                        Failure::Filesystem(Error::Unavailable(_) | Error::Fenced)
+                    );
                     if let Some(refused) = self.files.handles.borrow_mut().refused(inode)
                         && may_be_repeated
                         && previous.is_some()
@@ -152,30 +192,63 @@ impl<F: Operations> FileData<F> {
             Some(placed) => placed?,
         };
         let (next, end) = (offset + length, placed.offset + length);
-        if may_go_on && placed.may_be_an_append {
+        let ahead = whole.map(|it| it.data.slice(write.data.len()..)).unwrap_or_default();
+        if !ahead.is_empty() {
+            // The kernel counts only the pieces that it sends, and its caller may be killed before the next.
+            let true_end = end + ahead.len() as u64;
+            traces.end = Some(true_end);
+            self.sizes.follow_size(inode, true_end).await;
+        }
+        if may_go_on && placed.may_be_an_append || !ahead.is_empty() {
             let rest = rest.or(previous.and_then(|it| it.rest)).filter(|it| it.bytes > length);
             let rest = rest.map(|it| Rest { bytes: it.bytes - length, ..it });
-            let unfinished = Unfinished { thread, next, end, call: count, rest };
+            let unfinished = Unfinished { thread, next, end, call: count, rest, ahead };
             self.files.handles.borrow_mut().replace_append(inode, Some(unfinished));
         }
         Ok(placed)
     }
 
-    /// For the first piece of a call. The result counts that piece too.
-    async fn keep_append_whole(
+    /// For the first piece of a call. Returns all of it, unless its buffer is slow or cannot be read.
+    async fn gather_append(&self, call: &Call, write: &Write) -> Option<Write> {
+        let read = self.gateway.callers.append_behind(call, write.piece(), WHOLE_APPEND_BYTES);
+        let data = Bytes::from(timeout(LONGEST_KEEPING, read).await.ok()??);
+        data.starts_with(&write.data).then_some(Write { data, ..*write })
+    }
+
+    /// For the next write of a thread whose append was written whole. Any but the next piece shows that
+    /// the call was cut short, and so has reported less than it wrote.
+    fn pass_written_piece(
         &self,
         inode: InodeId,
         write: &Write,
-        intents: &[Intent],
-    ) -> Outcome<Option<Rest>> {
-        let direction = write.piece().direction;
-        let lengths = intents.iter().map(|it| it.length.filter(|_| it.appends(direction)));
-        let goes_on = write.data.len() as u64 + 1..=WHOLE_APPEND_BYTES;
-        let Some(bytes) = lengths.min().flatten().filter(|it| goes_on.contains(it)) else {
-            return Ok(None);
-        };
-        let kept = self.keep_for_a_while(self.cx.filesystem.keep_file(inode).await?);
-        Ok(Some(Rest { bytes, _kept: kept }))
+        mut begun: Unfinished,
+        traces: &mut Traces,
+    ) -> Outcome<Placed> {
+        let (offset, length) = (begun.end, write.data.len());
+        if begun.next != write.offset || length > begun.ahead.len() {
+            return Err(Errno::EIO.into());
+        }
+        traces.hides_its_error = true;
+        begun.ahead.advance(length);
+        (begun.next, begun.end) = (begun.next + length as u64, begun.end + length as u64);
+        let unfinished = Some(begun).filter(|it| !it.ahead.is_empty());
+        self.files.handles.borrow_mut().replace_append(inode, unfinished);
+        Ok(Placed { offset, may_be_an_append: true })
+    }
+
+    /// For a write that has failed or been dropped. The kernel takes it to have written nothing.
+    pub(super) fn note_failed_write(&self, inode: InodeId, thread: u32, traces: Traces) {
+        if let Some(end) = traces.end {
+            self.files.handles.borrow_mut().replace_append(inode, None);
+            if end > self.sizes.size_bounds(inode).floor {
+                self.cx.filesystem.note_unanswered_growth(inode, end);
+            }
+        }
+        if traces.hides_its_error
+            && let Some(cut) = self.files.handles.borrow_mut().cut(inode)
+        {
+            cut.note(thread);
+        }
     }
 
     /// `end` is where it goes if it appends.

@@ -36,6 +36,7 @@ impl<F: Operations> FileData<F> {
         self.files.check_handle(handle).await?;
         self.files.settle_claim(handle).await?;
         let (inode, thread, bytes) = (call.inode, call.thread(), offset..offset + length);
+        self.files.handles.borrow_mut().note_change(handle, thread);
         let keep_size = mode as i32 & libc::FALLOC_FL_KEEP_SIZE != 0;
         let change = match mode as i32 & !libc::FALLOC_FL_KEEP_SIZE {
             0 => SpaceChange::Allocate { keep_size },

@@ -20,7 +20,7 @@ use crate::callers::call::{Call, Outcome};
 use crate::handles::long_appends::{Keeper, Kept, LongWrite, SEGMENTS_IN_A_PIECE, WRITTEN};
 
 /// The program sets the pace between pieces. This is well short of what gets a node fenced.
-const LONGEST_KEEPING: Duration = Duration::from_secs(2);
+pub(super) const LONGEST_KEEPING: Duration = Duration::from_secs(2);
 /// A shorter piece is its call's last, unless the call has many segments.
 pub(super) const FULL_PIECE_BYTES: u64 = (SEGMENTS_IN_A_PIECE - 1) * PAGE_BYTES;
 

@@ -138,6 +138,20 @@ fn a_node_that_seldom_appends_is_answered_early_only_while_others_keep_the_log_i
     });
 }
 
+#[test]
+fn a_host_that_has_lost_its_disk_answers_no_append_that_its_crash_would_lose() {
+    tell_once(ROOMY, async |simulation, nodes| {
+        let (file, nodes) = log_with_a_tail(nodes).await;
+        nodes[0].does(Call::Stat(file)).await;
+        simulation.farm.disk.stall();
+        world().sleep(Duration::from_millis(600)).await;
+        let append = timeout(LONGEST_GAP, nodes[1].append(file, bytes(4, 1))).await;
+        assert!(append.is_err(), "it was answered");
+        simulation.farm.disk.resume();
+        assert!(crash(simulation, &nodes, file).await.starts_with(&WHOLE));
+    });
+}
+
 /// A read used to hold the log's last page while it waited for the disk, and then waited for a commit.
 #[test]
 fn a_read_of_a_logs_end_needs_no_disk_and_shows_no_append_that_is_still_on_its_way() {

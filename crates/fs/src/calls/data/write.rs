@@ -23,9 +23,7 @@ struct Unanswered<'a>(&'a Data, Option<&'a InodeState>);
 impl Drop for Unanswered<'_> {
     fn drop(&mut self) {
         if let Some(state) = self.1 {
-            state.note_abandoned_append();
-            let (upper, inode) = (Rc::clone(&self.0.locks.upper), state.id);
-            self.0.node.tasks.spawn(async move { upper.review_size(inode).await });
+            self.0.hosts.note_abandoned_append(state);
         }
     }
 }

@@ -22,6 +22,8 @@ use crate::volume::{Owner, Transaction, View};
 const LONGEST_DELAY: Duration = Duration::from_millis(400);
 /// Most keepers call their host again within this time. With the delay, it makes half a second.
 const NEWS_PATIENCE: Duration = Duration::from_millis(100);
+/// For how long a commit stands for the next. It exceeds the delay, so a busy log's commits keep it up.
+const LONGEST_TRUST: Duration = Duration::from_millis(500);
 
 impl Site<'_> {
     /// Call before any other work.
@@ -129,7 +131,9 @@ impl Site<'_> {
         sender: Incarnation,
         end: u64,
     ) -> bool {
-        let is_admitted = deferred.tails.keepers.has_durably(sender, &self.hosts.node.storage)
+        let storage = &self.hosts.node.storage;
+        let is_admitted = storage.has_committed_within(LONGEST_TRUST)
+            && deferred.tails.keepers.has_durably(sender, storage)
             && deferred.tails.uncommitted.borrow_mut().admit(end, self.durable_size());
         if is_admitted && !deferred.tails.is_confirming.replace(true) {
             self.start_confirming(deferred);

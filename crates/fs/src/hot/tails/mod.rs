@@ -11,6 +11,7 @@
 //!    commits what the file lacks. A node gives that lock up only once it keeps no tail.
 //! 4. **A report voids the answer in flight**, since the collector has not had that one's tail.
 //! 5. **Only a node that the file's record lists is answered early**, so that a sync learns of its loss.
+//! 6. **Only a host that has just committed answers early.** Any other may have lost its disk.
 //!
 //! This file is the protocol's state, with no I/O. `checks` runs it in every order of events.
 

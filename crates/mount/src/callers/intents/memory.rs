@@ -33,6 +33,16 @@ impl Process<'_> {
         text.lines().find_map(|line| line.strip_prefix(field))?.trim().parse().ok()
     }
 
+    /// Its `RLIMIT_FSIZE`.
+    pub async fn largest_file(&self) -> Option<u64> {
+        let limits = self.about("limits").await?;
+        let both = limits.lines().find_map(|line| line.strip_prefix("Max file size"))?;
+        match both.split_whitespace().next()? {
+            "unlimited" => Some(u64::MAX),
+            soft => soft.parse().ok(),
+        }
+    }
+
     pub async fn regions(&self) -> Option<Vec<Region>> {
         self.about("maps").await?.lines().map(Region::parse).collect()
     }

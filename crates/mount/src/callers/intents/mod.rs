@@ -374,6 +374,26 @@ impl Callers {
         self.look_into(call, arguments, piece, extent).await
     }
 
+    /// The bytes of the plain call that has sent this first piece, if the kernel is to append them all,
+    /// and they are no more than `most`.
+    pub(crate) async fn append_behind(
+        &self,
+        call: &Call,
+        piece: Piece,
+        most: u64,
+    ) -> Option<Vec<u8>> {
+        let arguments = call.arguments(piece.direction).await.ok()?;
+        let Shape::Transfer(intent) = arguments.shape(piece.direction) else { return None };
+        let read = async move |Look { process, piece, .. }: &Look| {
+            let buffers = intent.buffers_in(process).await.filter(|it| length_of(it) <= most)?;
+            let bytes = process.worker.copy_buffers(process.thread, buffers).await?;
+            // The kernel cuts a call down to this limit, and no request shows that.
+            let limit = process.largest_file().await?;
+            (piece.bytes.start + bytes.len() as u64 <= limit).then_some(bytes)
+        };
+        self.look_into(call, arguments, piece, read).await.ok()?
+    }
+
     /// Whether a write may be part of a `copy_file_range` from its own file.
     pub(crate) async fn may_copy_within(&self, call: &Call, piece: Piece) -> Result<bool, Errno> {
         let arguments = call.arguments(piece.direction).await?;
