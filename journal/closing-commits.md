@@ -39,7 +39,7 @@ The main job ran on 8 nodes at 100 tasks a second. The cluster spent 16.9, 16.3 
 
 - A hot file's `write` is on two nodes before it is answered, so a `close` of a log waits for nothing.
 - Stores to a hot file's mapping are on one node until the host has them. The prototype passed over those, and a handle that can be mapped now waits for them.
-- A file that was only created, truncated or allocated is not committed.
+- A file that was only created, truncated or allocated [is committed too](bugs/closed-truncate-comes-back.md), since 0.8.0.
 
 ## The cost
 

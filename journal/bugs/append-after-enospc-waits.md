@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**After appends have given `ENOSPC`, the next can wait 16 s and then give `EIO`**, if another node follows the log. It has written nothing, so append again."
-no_test_yet = "The recorder met it once, with the seed 185674233. A script would need a full volume, a follower on another node, and several refused appends in a row."
+status = "fixed"
 +++
 
-# An append after `ENOSPC` waits 16 s, and gives `EIO`
+# An append after `ENOSPC` waited 16 s, and gave `EIO`
 
-## How it shows
+## How it showed
 
 [The recorder](../promise-checks.md#at-a2169451) filled the volume while one node appended to a log of 240 bytes. That node and one other had it mapped, and followed it.
 Three appends gave `ENOSPC` within 0.1 s. The fourth took 15.9 s and gave `EIO`, though there was room again after 2 s. The node logged `refused an append that followed a failed write`.
@@ -19,9 +16,15 @@ It wrote nothing, and the next one was right, with the right position. It breaks
 
 That refusal is new in this release, and came with [the fix of a wrong position](position-counts-failed-append.md). The manual allows its error, but not the wait.
 
-By reading, and not proved: `finds_an_overlap` in `hot/false_ends.rs` looks 750 times, 20 ms apart, unless the node knows of a failure. That matches the time.
-So the node did not know, though the appends that had failed were its own. `note_told` clears that knowledge, and so a later failed append may hide an earlier one's taking back.
+An append looks for 15 s for the cause of a false size, unless that has been taken back. A host took its failed sizes back. The holder of the exclusive lock never did, though its room can go while it tells the watchers.
+That gives this very symptom. The recorder's own run was not repeated, so it is not proved to have been the same.
 
-## What was tried
+## The fix
 
-Six more runs with only logs and a full volume did not show it, in 17 fillings. No fix was tried.
+`transact_resizing` takes back each size that it has told in vain, as a host does, and a write that is refused for room returns only after that. It costs no event unless a change fails, and such a call 100 ms.
+
+A host's refusal [does not wait for that](../what-close-and-appends-confirm.md#false-ends).
+
+## The test
+
+[`append-after-enospc-waits`](../../tests/bugs/answers/append-after-enospc-waits.py) takes a quota's last block while a watcher is being told.

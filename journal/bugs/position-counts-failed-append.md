@@ -44,7 +44,7 @@ A node that dies while it appends never returns from that call, which is under w
 To refuse it would make one node's death fail another's calls. A sender cannot tell whose append its size was for, so any node's recovery counts, [until this kernel has the size that it left](append-after-death-fails.md).
 An independent check [agrees that this is a limit](racing-append-position-is-wrong.md#beside-a-nodes-death).
 
-A node's first append after one that it has abandoned is held to the kernel's offset, however much later it comes. So it is refused too if it loses a race on a log that then stays quiet. That is [an open bug](first-append-after-outage-fails.md).
+A node's first append after one that it has abandoned is held to the kernel's offset, [until the file's size is known again](first-append-after-outage-fails.md).
 
 ## The tests
 
