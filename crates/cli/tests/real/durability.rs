@@ -65,7 +65,8 @@ fn a_strangers_syncfs_does_not_use_up_the_error_of_a_program_whose_child_lost_a_
     let root = File::open(farm.on(0, "")).unwrap();
     assert!(run("echo old > frame && sync frame"));
     let cut = farm.cut_off("node-0");
-    assert!(run("truncate --size 1 frame"));
+    // By its path, since the close of a handle would commit it.
+    assert!(run(r#"python3 -c 'import os; os.truncate("frame", 1)'"#));
     assert_eq!(fs::read(farm.on(1, "frame")).unwrap(), b"old\n");
     drop(cut);
     eventually("the node is back", seconds(30), || fs::read(farm.on(0, "frame")).is_ok());

@@ -293,7 +293,9 @@ impl<F: Operations> Names<F> {
                 match self.compare(call, &source, place, target.inode).await? {
                     Pair::Together => {}
                     Pair::TargetChanged => return Ok(false),
-                    Pair::SourceChanged if call.has_names_frozen() => return Err(Errno::EIO.into()),
+                    Pair::SourceChanged if call.cannot_start_over() => {
+                        return Err(Errno::EIO.into());
+                    }
                     Pair::SourceChanged => parted.push(source),
                 }
             }

@@ -93,7 +93,8 @@ pub struct SecondPass {
     frozen: RefCell<Vec<InodeId>>,
     steps_taken: Cell<u32>,
     steps_ended: Cell<u32>,
-
+    /// Its names have once been let go, since its thread seemed to have left the call.
+    seems_over: Cell<bool>,
     /// Since its latest step, the thread has been seen to be neither starved nor queued in the kernel.
     has_left: Cell<bool>,
     watch: Cell<Option<Watch>>,
@@ -111,6 +112,11 @@ impl Call {
     /// Whether this seems to be from the second pass of a call that removes or renames.
     pub fn has_names_frozen(&self) -> bool {
         self.second_pass().is_some_and(|pass| pass.relies_on_names())
+    }
+
+    /// The same, unless that pass has probably ended with the kernel's own verdict, and this is a later call.
+    pub fn cannot_start_over(&self) -> bool {
+        self.second_pass().is_some_and(|pass| pass.relies_on_names() && !pass.seems_over.get())
     }
 }
 
@@ -408,6 +414,7 @@ impl<F: Operations> Paths<F> {
             next_turn().await;
             if let Some(pass) = pass.upgrade().filter(|pass| pass.steps_taken.get() == steps) {
                 pass.kept.take();
+                pass.seems_over.set(true);
             }
         });
     }
