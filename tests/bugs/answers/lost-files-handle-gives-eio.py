@@ -12,7 +12,7 @@ def lose_two_files():
     """The other node's listing waits for the fencing. A periodic commit may have saved them."""
     for turn in range(10):
         names = [f"closed-{turn}", f"open-{turn}"]
-        os.close([os.open(f"{M[1]}/{name}", os.O_CREAT | os.O_RDWR) for name in names][0])
+        os.mknod(f"{M[1]}/{names[0]}"), os.open(f"{M[1]}/{names[1]}", os.O_CREAT | os.O_RDWR)   # a close would commit both
         handles = [handle_of(f"{M[1]}/{name}") for name in names]
         os.kill(pid("node-1"), signal.SIGSTOP), os.listdir(M[0]), os.kill(pid("node-1"), signal.SIGCONT)
         if not set(names) & set(os.listdir(M[1])): return handles
