@@ -14,7 +14,7 @@ Six bugs led here, each with a file in `bugs/`. An earlier attempt at them was l
 |---|---|
 | A flag for each kind of change | The earlier attempt. A task went from 5.6 to 6.4 commits, and `hotdir` fell to 0.69 of its rate |
 | Commit a create or a truncate at the last close only | The kernel does not say which that is, and no program waits for a release. So `echo >f` has two commits: the shell closes a copy before it writes |
-| **Commit whatever the file has, if the handle could have changed it** | It needs one flag, for a create that cannot write. [Its cost](bugs/closed-truncate-comes-back.md#the-cost) |
+| **Commit whatever the file has, if the handle could have changed it** | It needs one flag, for a create that cannot write, and a look at who closes an inherited handle. [Its cost](bugs/closed-truncate-comes-back.md#the-cost) |
 
 ## Early answers
 

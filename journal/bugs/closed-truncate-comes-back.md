@@ -23,7 +23,23 @@ An open with `O_RDONLY | O_TRUNC`, whose effect POSIX leaves undefined, is not c
 
 ## The cost
 
-COST
+| | 0.7.0 | Now |
+|---|---|---|
+| Commits for a task, in one run of `task-counts-rise` | 5.6 | 5.7 |
+| Commits that an empty file's open and close wait for | 0 | 1, or 2 from a shell or `touch`, which close a copy first |
+| `hotdir` on four nodes, creates a second | 4,648 and 5,656 | 3,266 and 2,349 |
+
+The last row is from a crowded machine, and sets a release build against one that is not fit for timing. A task's other counts did not rise.
+`bench populate` took twice as long, and now makes its empty files with `mknod`, which has no handle.
+
+## A child's close
+
+At first a child that had only inherited a new file committed it, so starting a program waited for the disk. `down_does_not_hang_on_mounts_that_are_stuck` failed for that, and is unchanged.
+Now a close by another process leaves the commit to the opener, if that lives, has yet to close, and nobody has written. Only such a close, of a file with something to commit, reads `/proc`.
+
+## Tests that changed
+
+Two tests lost a change that had been closed. Their verdicts are the same. `lost-files-handle-gives-eio` makes its closed file with `mknod`, and `a_strangers_syncfs_does_not_use_up_the_error_of_a_program_whose_child_lost_a_change` truncates by path.
 
 ## The test
 

@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
+use nix::sys::stat::{Mode, SFlag, mknod};
 
 use super::in_parallel;
 use super::measure::rounded;
@@ -18,8 +19,7 @@ const SHOTS_PER_SEQUENCE: u64 = 40;
 const SEQUENCES_PER_SHOW: u64 = 25;
 /// The kernel lets one create run in a folder at a time, so each thread fills its own.
 const THREADS_PER_MOUNT: usize = 4;
-/// A `close` waits for a commit, which then covers all the files that its thread has open.
-const CLOSED_TOGETHER: usize = 32;
+const EMPTY_FILE: Mode = Mode::from_bits_truncate(0o666);
 
 /// A folder of numbered files.
 #[derive(Clone, Copy)]
@@ -114,14 +114,12 @@ impl Filler {
         let content = vec![b'g'; self.file_size.map_or(folder.file_bytes, |size| size.0) as usize];
         let create = || {
             fs::create_dir_all(&path)?;
-            let mut unclosed = Vec::new();
             for number in 0..folder.files {
                 let name = format!("frame.{number:04}.{}", folder.extension);
-                let mut file = File::create_new(path.join(name))?;
-                file.write_all(&content)?;
-                unclosed.push(file);
-                if unclosed.len() == CLOSED_TOGETHER {
-                    unclosed.clear();
+                match content.is_empty() {
+                    // It has no handle, whose `close` would wait for a commit.
+                    true => mknod(&path.join(name), SFlag::S_IFREG, EMPTY_FILE, 0)?,
+                    false => File::create_new(path.join(name))?.write_all(&content)?,
                 }
                 self.progress.inc(1);
             }

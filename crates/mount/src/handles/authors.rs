@@ -10,7 +10,7 @@ pub enum Authors {
     #[default]
     Nobody,
     Open(u64),
-    /// It has sent a flush since its last write.
+    /// It has sent a flush since its last write, or since its open.
     Closed(u64),
     /// Not the opener's alone.
     Others,

@@ -298,10 +298,19 @@ impl Handles {
     }
 
     /// Returns whether its commit can be left to a later flush. Anybody may have stored to a mapping.
-    pub fn note_flush(&mut self, handle: u64, table: u64) -> bool {
+    pub fn note_flush(&mut self, handle: u64, table: u64, thread: u32) -> bool {
         self.handles.get_mut(&handle).is_some_and(|it| {
+            if it.authors == Authors::Nobody && thread == it.opener.thread {
+                it.authors = Authors::Closed(table);
+            }
             it.authors.note_flush(table) && self.files[&it.inode].last_write_back <= it.opened_at
         })
+    }
+
+    /// Its thread, if that has yet to close the handle, and nobody has written through it.
+    pub fn silent_opener(&self, handle: u64) -> Option<u32> {
+        let it = self.handles.get(&handle).filter(|it| it.authors == Authors::Nobody)?;
+        (self.files[&it.inode].last_write_back <= it.opened_at).then_some(it.opener.thread)
     }
 
     pub fn note_creation(&mut self, handle: u64) {
