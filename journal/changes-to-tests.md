@@ -1692,3 +1692,4 @@ The only other change to tests in the last three commits (f36f6cda) adds two scr
 |---|---|
 | The tests' NFS clients send from a port under 1024 | The gateway now refuses others. No check has changed |
 | `nfs-writes-folder-that-is-not-published` differs from the tester's script | The gateway now refuses to start, so it requires that refusal, follows its advice, and makes the same check twice |
+| `lost-files-handle-gives-eio` makes its closed file with `mknod`, and `a_strangers_syncfs_does_not_use_up_the_error_of_a_program_whose_child_lost_a_change` truncates by path | Each must lose that change, and [a `close` now commits it](bugs/closed-truncate-comes-back.md). No check has changed |
