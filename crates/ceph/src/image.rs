@@ -13,6 +13,7 @@ use bytes::Bytes;
 use crate::closing::close_aside;
 use crate::library::{Functions, Handle, Text};
 use crate::pool::{Pool, checked, copy_text, text_from};
+use crate::watch::Watch;
 
 const LAYERING: u64 = 1;
 /// Layering, deep flattening and the record of clones leave each byte where it would be without them.
@@ -93,7 +94,24 @@ impl Image {
         checked(code).map(drop)
     }
 
+    /// librbd reads an image's size and snapshots before it begins to watch for changes, and would never
+    /// hear of one in between. So a handle that writes is not used until a later reading agrees with it.
     pub fn open(pool: &Arc<Pool>, name: &str, access: Access) -> io::Result<Self> {
+        let image = Self::open_once(pool, name, access)?;
+        while matches!(access, Access::Write | Access::GuardedWrite)
+            && Self::open_once(pool, name, Access::Read)?.header()? != image.header()?
+        {
+            // librbd takes a call with no contents to mean that it should read the header again.
+            Watch::does_anybody_answer(pool, &format!("rbd_header.{}", image.id()?))?;
+        }
+        Ok(image)
+    }
+
+    fn header(&self) -> io::Result<(u64, Vec<Snapshot>)> {
+        Ok((self.size_bytes()?, self.undated_snapshots()?))
+    }
+
+    fn open_once(pool: &Arc<Pool>, name: &str, access: Access) -> io::Result<Self> {
         let (library, name, mut handle) = (pool.library, CString::new(name)?, Handle::default());
         let (open, snapshot) = match access {
             Access::Write | Access::GuardedWrite => (library.rbd_open, None),

@@ -181,7 +181,8 @@ impl CephClient {
         let name = name.to_owned();
         as_disk(self.connected(move |settings, pool| {
             let snapshot = settings.snapshot(pool, &name)?;
-            let reader = Reader::enrol(&settings.open(pool, Access::Write)?, &snapshot);
+            let reader =
+                Reader::enrol(&settings.open(pool, Access::Write)?, &snapshot, &settings.user);
             let image = settings.open(pool, Access::Snapshot(&name))?;
             CephDisk::new(Arc::clone(settings), image, Some(reader.map_err(failure)?))
         }))
@@ -243,6 +244,21 @@ impl CephClient {
     /// The oldest first.
     pub fn snapshots(&self) -> DiskFuture<Vec<Snapshot>> {
         self.connected(|settings, pool| settings.snapshots(pool))
+    }
+
+    /// The addresses of that user's clients that may have a snapshot open, as the blocklist names them.
+    pub fn readers_of(&self, user: &str) -> DiskFuture<Vec<String>> {
+        let user = user.to_owned();
+        self.connected(move |settings, pool| {
+            // Without an image there is no snapshot.
+            let snapshots = match Image::open(pool, &settings.image, Access::Read) {
+                Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+                image => image.and_then(|it| it.undated_snapshots()),
+            };
+            let snapshots = snapshots.map_err(failure)?;
+            let each = snapshots.iter().map(|it| readers::addresses_of(pool, it, &user));
+            Ok(each.collect::<io::Result<Vec<_>>>().map_err(failure)?.concat())
+        })
     }
 
     /// Gives [`snapshot_in_use`] while a live process has it open.

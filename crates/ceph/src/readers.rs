@@ -3,12 +3,15 @@
 //! A reader protects the snapshot, which stops Ceph's own commands, and watches an object, at which
 //! ours calls. One that is frozen or cut off misses the call. So a deletion first leaves a notice in
 //! that object, and a reader looks for it after each read. Every call blocks.
+//!
+//! It also leaves its user and address there, since Ceph forgets whose a silent connection is.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use glockworks_disk::DiskError;
 
+use crate::closing::close_aside;
 use crate::image::{Image, Snapshot};
 use crate::pool::Pool;
 use crate::watch::Watch;
@@ -19,6 +22,7 @@ const NOTICE: &str = "deleted";
 pub struct Reader {
     pool: Arc<Pool>,
     object: String,
+    entry: String,
     _watch: Watch,
 }
 
@@ -38,11 +42,13 @@ pub fn prepare(pool: &Pool, snapshot: &Snapshot) -> io::Result<()> {
 }
 
 impl Reader {
-    pub fn enrol(image: &Image, snapshot: &Snapshot) -> io::Result<Self> {
+    pub fn enrol(image: &Image, snapshot: &Snapshot, user: &str) -> io::Result<Self> {
         let (pool, object) = (Arc::clone(&image.pool), object_of(snapshot));
         unless(image.protect_snapshot(&snapshot.name), |it| it.kind() == ErrorKind::ResourceBusy)?;
-        prepare(&pool, snapshot)?;
-        Ok(Self { _watch: Watch::begin(&pool, &object)?, pool, object })
+        let address = pool.own_address()?;
+        let entry = prefix_of(user) + &address;
+        pool.change_entry(&object, (&entry, Some(&address)), None)?;
+        Ok(Self { _watch: Watch::begin(&pool, &object)?, pool, object, entry })
     }
 
     /// Whether what has been read so far was the snapshot's.
@@ -52,6 +58,24 @@ impl Reader {
             false => Err(DiskError::WrongVolume("the snapshot has been deleted".into())),
         }
     }
+}
+
+impl Drop for Reader {
+    fn drop(&mut self) {
+        let (pool, object, entry) =
+            (Arc::clone(&self.pool), self.object.clone(), self.entry.clone());
+        // One that stays behind only has a dead address blocked, if its machine is ever revoked.
+        close_aside(move || _ = pool.change_entry(&object, (&entry, None), None));
+    }
+}
+
+fn prefix_of(user: &str) -> String {
+    format!("reader {user} ")
+}
+
+/// Of that user's readers, whether they are at work, asleep or dead.
+pub fn addresses_of(pool: &Pool, snapshot: &Snapshot, user: &str) -> io::Result<Vec<String>> {
+    Ok(pool.entries(&object_of(snapshot), &prefix_of(user))?.into_values().collect())
 }
 
 pub fn snapshot_in_use(name: &str) -> DiskError {

@@ -8,11 +8,14 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use glockworks_net::{Authority, CertificateError, Credentials, Role, Serial};
+use glockworks_runtime::block_on;
 
 use crate::config::{Config, ConfigArgument};
 use crate::ownership;
 use crate::revoke::ceph::CephAdmin;
+use crate::revoke::list;
 use crate::revoke::register::Register;
+use crate::wiring::Wiring;
 
 /// Beside the configuration, and only on the machine where the cluster was made.
 const AUTHORITY_KEY_FILE: &str = "authority-key.pem";
@@ -61,6 +64,10 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let ceph_user = ceph.map(|ceph| ceph.add_user(name, serial)).transpose()?;
     let mut register = Register::open(&config)?;
     register.add(name, serial, *server, ceph_user.as_ref().map(|user| user.name.clone()));
+    if *server {
+        // It may run a member of etcd, and the file may lack revocations. But etcd may not run yet.
+        _ = block_on(async { list::exchange(&Wiring::new(&config, None)?, &mut register).await });
+    }
     register.save()?;
 
     ownership::create_folder(folder, 0o755)?;

@@ -57,7 +57,10 @@ impl Wiring {
             }
             (None, None) => {
                 let client = StoreClient::new(transport.clone(), config.store()?.address);
-                Rc::new(move || client.open())
+                Rc::new(move || {
+                    client.forget_unused_store();
+                    client.open()
+                })
             }
         };
         Ok(Self { config: config.clone(), credentials, open_disk, transport })
@@ -168,6 +171,7 @@ impl Wiring {
             open_disk,
             Rc::new(JournalRecovery),
         );
+        environment.masters = self.config.masters.addresses.len();
         environment.hindsight =
             (self.config.ceph.is_some() || self.config.device.is_some()).then(Rc::default);
         let mut settings = MemberSettings::new(name, ip, slots);

@@ -51,6 +51,16 @@ pub async fn slots_recorded(disk: &dyn Disk) -> Result<u32, DiskError> {
     Ok(last.map_or(0, |(&slot, _)| slot + 1))
 }
 
+/// A record for the first slot that says how far this ledger has come, and names no member.
+pub async fn date_of_ledger(disk: &dyn Disk) -> Result<Option<Bytes>, DiskError> {
+    let ledger = Ledger::read(disk, capacity(disk)).await?;
+    let Some(newest) = ledger.records().max_by_key(|it| (it.serial, it.view.epoch)) else {
+        return Ok(None);
+    };
+    let date = Record { usage: Use::Free, bridge: None, ..newest.clone() };
+    Ok(Some(seal(&date, disk.sector_bytes())))
+}
+
 /// What a member writes in its slot to renew its lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Renewal {

@@ -44,14 +44,14 @@ pub use glockworks_lock::{
     records, rivalry,
 };
 pub use hold::{Hold, HoldError, LONGEST_HOLD};
-pub use ledger::{slots_recorded, slots_taken};
+pub use ledger::{date_of_ledger, slots_recorded, slots_taken};
 pub use master::{
     FileNotebook, MasterSettings, MemoryNotebook, Notebook, Notes, run_master, run_master_until,
 };
 pub use member::{
-    CallError, CallHandler, DemoteFailed, Demoter, Environment, Former, Hindsight, Holder,
-    JoinError, Keeper, LateHost, LongJob, Member, MemberSettings, Neighbours, OpenDisk, RecordCall,
-    RecordLocks, Recovery, Silences,
+    CallError, CallHandler, Committers, DemoteFailed, Demoter, Environment, Former, Hindsight,
+    Holder, JoinError, Keeper, LateHost, LongJob, Member, MemberSettings, Neighbours, OpenDisk,
+    RecordCall, RecordLocks, Recovery, Silences,
 };
 pub use orders::{Order, give_order};
 pub use sentry::{Remains, Sentry};

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use glockworks_disk::hearsay::{Milestone, Sighting};
+use glockworks_disk::nbd::Witness;
 use glockworks_lock::{Epoch, Incarnation, LockId, MasterId};
 use glockworks_net::MAX_FRAME_BYTES;
 use serde::{Deserialize, Serialize};
@@ -94,6 +95,8 @@ pub enum ToMaster {
         locks: [LockId; 3],
         epoch: Epoch,
     },
+    /// From level 17. A sync waits for a durable note of this state of the block store.
+    Note(Witness),
 }
 
 /// What a member knows of its own slowness.
@@ -158,6 +161,10 @@ pub enum ToMember {
     },
     /// From level 16. Answers [`ToMaster::WhoHolds`] of that number, if the shard is granting.
     Holders(u64, Option<Vec<Incarnation>>),
+    /// From level 17. Answers [`ToMaster::Note`], with that state or a later one of the same run.
+    Noted(Witness),
+    /// From level 17. The last state that a sync has had noted. It comes before the first echo.
+    StoreHad(Witness),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -33,8 +33,10 @@ pub(crate) fn renewal_interval(lease: Duration) -> Duration {
 pub const PULSE: Duration = glockworks_runtime::BEAT;
 /// How often a master weighs its evidence when nothing urgent has come.
 pub const JUDGEMENT: Duration = milliseconds(250);
-/// Between two writes of a master's notes.
+/// Between two writes of a master's notes, unless a sync waits for one.
 pub const NOTING: Duration = milliseconds(250);
+/// When a master has not noted a sync for this long, the other masters are asked too.
+pub const PROMPT_NOTE: Duration = milliseconds(100);
 /// Silence that is worth mentioning, though nothing is done about it yet.
 pub const LATE: Duration = milliseconds(1_500);
 

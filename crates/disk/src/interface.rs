@@ -11,6 +11,7 @@ use glockworks_net::Reading;
 use serde::{Deserialize, Serialize};
 
 use crate::hearsay::{Milestone, Sighting};
+use crate::nbd::Witness;
 use crate::{DiskError, Steps};
 
 pub type DiskFuture<T> = LocalBoxFuture<'static, Result<T, DiskError>>;
@@ -183,6 +184,15 @@ pub trait Disk {
     }
     /// Takes another process's word. From now on nothing is believed of a disk that falls short of it.
     fn hear_of(&self, _reached: Milestone) {}
+    /// For such a disk: the latest state that this process has seen to be durable.
+    fn witness(&self) -> Option<Witness> {
+        None
+    }
+    /// Fails if the disk is an old copy: one that lacks this state of itself, or something that this
+    /// process has heard of. Unlike hearsay, a state of a run that the disk does not know condemns it.
+    fn require(&self, _reached: Witness) -> DiskFuture<()> {
+        Box::pin(futures::future::ready(Ok(())))
+    }
 
     /// Whether several handles may have the same key, and then do not queue behind each other.
     fn can_share_key(&self) -> bool {

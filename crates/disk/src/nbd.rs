@@ -144,6 +144,14 @@ pub struct Witness {
     pub position: u64,
 }
 
+impl Witness {
+    /// Whether a store that has reached this state is known to have reached the other.
+    pub fn covers(self, other: Self) -> bool {
+        (self.store_id, self.run_id) == (other.store_id, other.run_id)
+            && self.position >= other.position
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Attach {
     pub cluster_id: u128,

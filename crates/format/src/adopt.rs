@@ -22,8 +22,12 @@ pub enum Adopted {
 /// Nothing else may be using the disk. It can be cut short, and run again.
 ///
 /// The ledger goes too. It names members that are still at work on the original, and the new
-/// cluster would have their machines' power cut.
-pub async fn adopt(disk: &dyn Disk, cluster_id: u128) -> Result<Adopted, VolumeError> {
+/// cluster would have their machines' power cut. Only `date` is left in its first sector.
+pub async fn adopt(
+    disk: &dyn Disk,
+    cluster_id: u128,
+    date: Option<Bytes>,
+) -> Result<Adopted, VolumeError> {
     let (mut geometry, found) = superblock::read(disk).await??;
     let (condition, adopted) = match replay_all(disk).await {
         Ok(()) => (found, Adopted::Usable),
@@ -35,7 +39,9 @@ pub async fn adopt(disk: &dyn Disk, cluster_id: u128) -> Result<Adopted, VolumeE
     };
     let zeros = Bytes::from(vec![0; ZEROS_BYTES as usize]);
     let blank = |part: std::ops::Range<u64>| (part.start, zeros.slice(..part.count()));
-    write_durably(disk, split(CLUSTER_AREA, ZEROS_BYTES).map(blank)).await?;
+    let rest = CLUSTER_AREA.start + date.as_ref().map_or(0, Bytes::len) as u64..CLUSTER_AREA.end;
+    write_durably(disk, date.map(|sector| (CLUSTER_AREA.start, sector))).await?;
+    write_durably(disk, split(rest, ZEROS_BYTES).map(blank)).await?;
     geometry.cluster_id = cluster_id;
     superblock::write(disk, geometry.superblock_in(condition)).await?;
     Ok(adopted)

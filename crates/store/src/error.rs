@@ -23,7 +23,8 @@ pub enum StoreError {
     Damaged(PathBuf),
     #[error(
         "{path} is damaged at byte {at}, and confirmed writes lie beyond that; restore the store's \
-         folder, or to accept their loss, stop every node and master, create {consent} and run fsck"
+         folder, or to accept their loss, stop every node and master, empty etcd, create {consent} \
+         and run fsck"
     )]
     DamagedLog { path: PathBuf, at: u64, consent: PathBuf },
     #[error("{0} was written by a later release; run that one")]

@@ -1,15 +1,18 @@
 //! A user of Ceph for each machine, so that one can lose the disk while the others keep it.
 
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use glockworks_net::Serial;
+use glockworks_runtime::{block_on, timeout};
 use serde::Deserialize;
 
 use crate::config::{Ceph, Config};
 
 /// An entry of the blocklist must outlast the machine's tickets, which are good for 72 hours at most.
 const BLOCKED_SECONDS: &str = "2592000";
+const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Ceph's own command, with its administrative key.
 pub struct CephAdmin<'a> {
@@ -66,6 +69,8 @@ impl<'a> CephAdmin<'a> {
         }
 
         self.run(&["auth", "rm", user])?;
+        let block =
+            |it: &str| self.run(&["osd", "blocklist", "add", it, BLOCKED_SECONDS]).map(drop);
         let quorum: Quorum = serde_json::from_str(&self.run(&["quorum_status", "--format=json"])?)?;
         for monitor in quorum.quorum_names {
             let sessions =
@@ -73,16 +78,16 @@ impl<'a> CephAdmin<'a> {
             let sessions: Vec<Session> = serde_json::from_str(&sessions)?;
             let theirs = sessions.into_iter().filter(|session| session.entity_name == user);
             for Address { addr, nonce } in theirs.flat_map(|session| session.addrs.addrvec) {
-                self.run(&[
-                    "osd",
-                    "blocklist",
-                    "add",
-                    &format!("{addr}/{nonce}"),
-                    BLOCKED_SECONDS,
-                ])?;
+                block(&format!("{addr}/{nonce}"))?;
             }
         }
-        Ok(())
+        // The monitors end a silent client's session, and the OSDs do not. A silent node is fenced.
+        let client = self.config.ceph_client().expect("the disk is on Ceph");
+        let readers = block_on(async {
+            timeout(PATIENCE, client.readers_of(user.trim_start_matches("client."))).await
+        });
+        let readers = readers.ok().context("Ceph does not answer; see `ceph status`")??;
+        readers.iter().try_for_each(|address| block(address))
     }
 
     fn run(&self, words: &[&str]) -> Result<String> {

@@ -10,6 +10,7 @@ use glockworks_cluster::ViewStore;
 use glockworks_net::{Revoked, Serial};
 use glockworks_runtime::{sleep, timeout};
 
+use super::register::Register;
 use crate::ownership;
 use crate::wiring::Wiring;
 
@@ -42,8 +43,11 @@ async fn merge(etcd: &dyn ViewStore, known: Vec<Serial>) -> Result<BTreeSet<Seri
     timeout(PATIENCE, merging).await.ok().context("etcd does not answer")?
 }
 
-pub async fn publish(wiring: &Wiring, serials: Vec<Serial>) -> Result<()> {
-    merge(&wiring.revoked_in_etcd()?, serials).await.map(drop)
+/// Leaves etcd and the register each with all that either had.
+pub async fn exchange(wiring: &Wiring, register: &mut Register) -> Result<()> {
+    let all = merge(&wiring.revoked_in_etcd()?, register.revoked()).await?;
+    register.mark_revoked(all);
+    Ok(())
 }
 
 /// For a server's whole life. With a `file`, it need not hear from etcd again after a restart.

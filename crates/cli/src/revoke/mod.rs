@@ -48,7 +48,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let outcast = certify::issue(&authority, &config, name, mightiest.serial, mightiest.is_server)?;
     let (laggards, trusting) = block_on(async {
         let wiring = Wiring::new(&config, None)?;
-        let published = list::publish(&wiring, register.revoked()).await;
+        let published = list::exchange(&wiring, &mut register).await;
         published.context("nothing is revoked for sure; see `glockworks status`, and try again")?;
         register.save()?;
         register.save_revoked_servers(&authority, &config)?;
@@ -66,6 +66,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     let mut left = Vec::from_iter(
         take_disk(&config, &entries, arguments.has_no_disk).err().map(|it| format!("{it:#}")),
     );
+    left.extend(register.irrevocable(name));
     if !laggards.is_empty() {
         left.push(format!(
             "there is no word from {}; a server learns of it when it next reaches etcd",

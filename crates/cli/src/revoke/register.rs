@@ -1,10 +1,11 @@
 //! The record of whom `certify` has issued certificates to. It lies beside the authority's key.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use glockworks_net::{Authority, Credentials, Serial};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +25,9 @@ pub struct Entry {
     #[serde(default)]
     pub ceph_user: Option<String>,
     is_revoked: bool,
+    /// For one with no serial: a checksum of the authority's certificate. It lasts only as long as that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    authority: Option<u32>,
 }
 
 pub struct Register {
@@ -38,30 +42,64 @@ impl Register {
         let (path, turn) =
             (config.folder.join(FILE_NAME), File::open(crate::certify::key_path(config))?);
         turn.lock()?;
-        let entries = match fs::read(&path) {
+        let mut entries: Vec<Entry> = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
             read => serde_json::from_slice(&read?)
                 .with_context(|| format!("{} is damaged; restore it", path.display()))?,
         };
+        let authority = crc32c::crc32c(crate::certify::load(config)?.authority_pem.as_bytes());
+        entries.retain_mut(|it| {
+            it.serial.is_some() || *it.authority.get_or_insert(authority) == authority
+        });
         Ok(Self { path, entries, _turn: turn })
     }
 
     pub fn add(&mut self, name: &str, serial: Serial, is_server: bool, ceph_user: Option<String>) {
         let (name, serial) = (name.to_owned(), Some(serial));
-        self.entries.push(Entry { name, serial, is_server, ceph_user, is_revoked: false });
+        self.entries.push(Entry {
+            name,
+            serial,
+            is_server,
+            ceph_user,
+            is_revoked: false,
+            authority: None,
+        });
     }
 
-    /// Marks all that machine's certificates, and returns them. There is at least one.
+    /// The file may have come from a backup. A serial that it lacks may be a server's.
+    pub fn mark_revoked(&mut self, serials: BTreeSet<Serial>) {
+        for serial in serials {
+            if self.entries.iter().all(|entry| entry.serial != Some(serial)) {
+                self.add("", serial, true, None);
+            }
+            let theirs = self.entries.iter_mut().filter(|entry| entry.serial == Some(serial));
+            theirs.for_each(|entry| entry.is_revoked = true);
+        }
+    }
+
+    /// What is left to do, if that machine has a certificate that no list can name.
+    pub fn irrevocable(&self, name: &str) -> Option<String> {
+        self.entries.iter().any(|entry| entry.name == name && entry.serial.is_none()).then(|| {
+            format!(
+                "{name} has a server's certificate from before release 0.7.0, which has no serial \
+                 to revoke it by; {REPLACE}, or if that was done under release 0.7.0, take that \
+                 entry out of {}",
+                self.path.display()
+            )
+        })
+    }
+
+    /// Marks all that machine's certificates that have a serial, and returns them. There is at least one.
     pub fn revoke(&mut self, name: &str) -> Result<Vec<Entry>> {
         let mut revoked = Vec::new();
-        for entry in self.entries.iter_mut().filter(|entry| entry.name == name) {
-            ensure!(
-                entry.serial.is_some(),
-                "{name} has a server's certificate from before release 0.7.0, which has no serial \
-                 to revoke it by; {REPLACE}"
-            );
+        for entry in self.entries.iter_mut().filter(|it| it.name == name && it.serial.is_some()) {
             entry.is_revoked = true;
             revoked.push(entry.clone());
+        }
+        if let Some(advice) = self.irrevocable(name).filter(|_| revoked.is_empty()) {
+            // So that the next authority is known for a new one.
+            self.save()?;
+            bail!(advice);
         }
         ensure!(
             !revoked.is_empty(),

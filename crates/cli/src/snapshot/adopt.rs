@@ -1,6 +1,7 @@
 //! `snapshot adopt`: the step that turns a restored copy of a disk into a new cluster's volume.
 
 use anyhow::{Result, bail, ensure};
+use glockworks_cluster::date_of_ledger;
 use glockworks_disk::Disk;
 use glockworks_format::{Adopted, ToolKey, adopt, read_cluster_area, read_cluster_id};
 use glockworks_runtime::{random, sleep};
@@ -36,7 +37,9 @@ pub async fn run(config: &Config) -> Result<()> {
         "nodes of the cluster {theirs:032x} are using this disk, so it is no copy; check that it \
          is the right one"
     );
-    let adopted = ToolKey::new(random()).hold(&*disk, adopt(&*disk, config.cluster_id)).await?;
+    // The old cluster remembers how far the ledger had come, and may adopt the disk back.
+    let work = adopt(&*disk, config.cluster_id, date_of_ledger(&*disk).await?);
+    let adopted = ToolKey::new(random()).hold(&*disk, work).await?;
     if let Adopted::ForRepair(why) = adopted {
         bail!(
             "the volume now belongs to this cluster, but cannot be mounted before `glockworks fsck \

@@ -88,7 +88,7 @@ pub fn start_daemon(
 
 /// A repair that loses something would have the mount show files that the volume never had.
 async fn make_usable(scratch: &Rc<Scratch>, cluster_id: u128) -> Result<()> {
-    if let Adopted::ForRepair(_) = adopt(&*scratch.open(), cluster_id).await? {
+    if let Adopted::ForRepair(_) = adopt(&*scratch.open(), cluster_id, None).await? {
         let disk = SalvagingDisk::new(scratch.open());
         let repair = Repair::plan(&disk, |_| {}).await?;
         if let Some(loss) = repair.actions.iter().find(|action| action.loses) {

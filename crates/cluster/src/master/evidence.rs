@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use glockworks_disk::hearsay::{Hearsay, Sighting};
+use glockworks_disk::nbd;
 use glockworks_lock::{Incarnation, LockId, MasterId};
 use glockworks_runtime::Instant;
 
@@ -228,7 +229,9 @@ pub struct Evidence {
     pub wants_relief: bool,
     /// What members have seen of the block store.
     pub hearsay: Hearsay,
-    /// And of a device.
+    /// The last state of it that a sync has asked to have noted.
+    pub synced: Option<nbd::Witness>,
+    /// What they have seen of a device.
     pub renewals: LatestRenewals,
     /// The absentees that an operator says have been off.
     pub forgotten: BTreeSet<String>,
@@ -252,6 +255,7 @@ impl Evidence {
             compared_places: Vec::new(),
             wants_relief: false,
             hearsay: Hearsay::default(),
+            synced: None,
             renewals: LatestRenewals::default(),
             forgotten: BTreeSet::new(),
         };

@@ -6,7 +6,9 @@ use std::rc::Rc;
 use bytes::Bytes;
 use glockworks_disk::hearsay::Hearsay;
 use glockworks_lock::Incarnation;
-use glockworks_net::{Connection, LEVEL_OF_0_7, Revoked, Sender, Serial, full_size_padding};
+use glockworks_net::{
+    Connection, LEVEL_OF_0_7, LEVEL_OF_0_8, Revoked, Sender, Serial, full_size_padding,
+};
 use glockworks_runtime::{now, random, sleep, timeout, yield_now};
 
 use super::{Evidence, Server, State};
@@ -126,6 +128,9 @@ pub async fn serve(server: Rc<Server>, connection: Connection) {
                 link.send(&ToMember::DeviceHad(renewals.clone()));
             }
         }
+        if let Some(synced) = state.evidence.synced.filter(|_| state.view.level >= LEVEL_OF_0_8) {
+            link.send(&ToMember::StoreHad(synced));
+        }
         unlink(state, member);
         state.links.insert(member, link);
         state.evidence.linked(member, candidate);
@@ -235,6 +240,9 @@ fn handle(server: &Server, state: &mut State, member: Incarnation, message: ToMa
             state.evidence.cannot_reach(member, place, server.clock.now())
         }
         ToMaster::Reached(place) => state.evidence.reached(member, place, server.clock.now()),
+        // Whoever hears of a run takes it that members have checked the store, which a candidate has not.
+        ToMaster::Saw(_) | ToMaster::Note(_) if !state.view.members.contains_key(&member) => {}
+        ToMaster::Note(synced) => server.ask_for_note(state, member, synced),
         ToMaster::Saw(sighting) => {
             state.evidence.saw(member, sighting);
             if let Some(link) = state.links.get_mut(&member) {

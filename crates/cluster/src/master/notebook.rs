@@ -5,8 +5,9 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::mpsc;
 
+use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use tokio::sync::oneshot;
 
@@ -44,8 +45,12 @@ impl Notebook for MemoryNotebook {
 /// The cluster's identity, a count of the writes, and the notes.
 type Page = (u128, u64, Notes);
 
+/// A page's place and bytes, and who waits for them to be durable.
+type Errand = (u64, Bytes, oneshot::Sender<io::Result<()>>);
+
 pub struct FileNotebook {
-    file: Arc<File>,
+    /// To a thread, since no grant may wait for the master's own disk.
+    errands: mpsc::Sender<Errand>,
     cluster: u128,
     found: Notes,
     /// Counts only those that succeeded, so that a failing disk is kept off the last good page.
@@ -66,7 +71,13 @@ impl FileNotebook {
         };
         let latest = (0..2).filter_map(read).max_by_key(|page| page.1);
         let (_, writes, found) = latest.unwrap_or_default();
-        Ok(Self { file: Arc::new(file), cluster, found, writes: writes.into() })
+        let (errands, queue) = mpsc::channel::<Errand>();
+        std::thread::Builder::new().name("notebook".into()).spawn(move || {
+            for (place, page, done) in queue {
+                _ = done.send(file.write_all_at(&page, place).and_then(|()| file.sync_data()));
+            }
+        })?;
+        Ok(Self { errands, cluster, found, writes: writes.into() })
     }
 }
 
@@ -81,14 +92,10 @@ impl Notebook for FileNotebook {
 
     fn write(&self, notes: Notes) -> LocalBoxFuture<'_, io::Result<()>> {
         Box::pin(async move {
-            let (file, number) = (Arc::clone(&self.file), self.writes.get() + 1);
+            let number = self.writes.get() + 1;
             let page = seal(&(self.cluster, number, notes), PAGE_BYTES);
             let (done, outcome) = oneshot::channel();
-            // No grant may wait for the master's own disk.
-            std::thread::Builder::new().name("notebook".into()).spawn(move || {
-                let written = file.write_all_at(&page, place_of(number));
-                _ = done.send(written.and_then(|()| file.sync_data()));
-            })?;
+            self.errands.send((place_of(number), page, done)).map_err(io::Error::other)?;
             outcome.await.map_err(io::Error::other)??;
             self.writes.set(number);
             Ok(())
@@ -112,7 +119,8 @@ mod tests {
             }
         });
         assert_eq!((found(7), found(8)), (3, 0));
-        notebook.file.write_all_at(b"torn", place_of(3) + 100).unwrap();
+        let file = File::options().write(true).open(&path).unwrap();
+        file.write_all_at(b"torn", place_of(3) + 100).unwrap();
         assert_eq!(found(7), 2);
         std::fs::write(&path, "anything").unwrap();
         assert_eq!(found(7), 0);

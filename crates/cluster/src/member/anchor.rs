@@ -135,17 +135,34 @@ impl Standing {
         slot: u32,
         usage: Use,
     ) -> Result<Record, AnchorError> {
+        let check = async {
+            let decided = self.life.view.borrow().quiet_since();
+            match usage {
+                Use::Taken { .. } => self.check_ledger(slot, decided).await,
+                Use::Free => self.check_before_leaving(slot).await,
+            }
+        };
+        self.write_after(check, slot, usage).await
+    }
+
+    /// Returns a serial that the disk did not have when this was called.
+    pub(super) async fn raise_serial(&self) -> Result<u64, AnchorError> {
+        let slot = self.life.slot().ok_or(AnchorError::Ending)?;
+        let taken = Use::Taken { lease: self.life.candidate.lease };
+        Ok(self.write_after(self.check_whole_ledger(), slot, taken).await?.serial)
+    }
+
+    async fn write_after(
+        &self,
+        check: impl Future<Output = Result<Checked, AnchorError>>,
+        slot: u32,
+        usage: Use,
+    ) -> Result<Record, AnchorError> {
         let mut written = self.anchor.own_record.lock().await;
         if written.as_ref().is_some_and(|record| record.usage == Use::Free) {
             return Err(AnchorError::Ending);
         }
-        let checked = match usage {
-            Use::Taken { .. } => {
-                let decided = self.life.view.borrow().quiet_since();
-                self.check_ledger(slot, decided).await?
-            }
-            Use::Free => self.check_before_leaving(slot).await?,
-        };
+        let checked = check.await?;
         if written.is_none() && checked.ledger.usage(slot) != Use::Free {
             // The view has given this slot out as clean, and a bad sector does not contradict it.
             if !checked.ledger.is_damaged(slot) {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use glockworks_disk::{Disk, DiskError, DiskFuture, HoldableDisk, Key};
 use glockworks_lock::{Client, ClientSettings};
-use glockworks_net::{Build, NetError, Network, Service, WrongLevel};
+use glockworks_net::{Build, LEVEL_OF_0_8, NetError, Network, Service, WrongLevel};
 use glockworks_runtime::{Instant, Tasks, now, random, sleep, timeout};
 use tokio::sync::Notify;
 
@@ -18,7 +18,7 @@ use super::power::PowerCut;
 use super::reach::outwait_silence;
 use super::{
     Anchor, Calling, Calls, Core, Duties, Fencer, Flushes, Health, Hindsight, Lease, Life, Locking,
-    Locks, Masters, Member, Neighbours, Notices, Reach, Recovery, Register, Standing,
+    Locks, Masters, Member, Neighbours, Notaries, Notices, Reach, Recovery, Register, Standing,
 };
 use crate::gauge::Grade;
 use crate::ledger::{self, Ledger, Use};
@@ -50,6 +50,8 @@ pub struct Environment {
     pub store: Rc<dyn ViewStore>,
     pub open_disk: OpenDisk,
     pub recovery: Rc<dyn Recovery>,
+    /// How many masters the cluster is meant to have.
+    pub masters: usize,
     /// `None` on a farm that has chosen to do without one.
     pub fence_agent: Option<Rc<dyn FenceAgent>>,
     pub neighbours: Option<Rc<dyn Neighbours>>,
@@ -95,6 +97,7 @@ impl Environment {
             store,
             open_disk,
             recovery,
+            masters: 1,
             fence_agent: None,
             neighbours: None,
             watchdog: None,
@@ -339,6 +342,7 @@ impl Member {
             masters: Masters::new(),
             lease: Lease::new(lease_disk, settings.timing),
             flushes: Flushes::default(),
+            notaries: Notaries::default(),
             reach: Reach::default(),
             tasks: Tasks::default(),
         });
@@ -355,6 +359,7 @@ impl Member {
         }
         core.life.tasks.spawn(Rc::clone(&core.standing).renew_lease());
         core.life.tasks.spawn(Rc::clone(&core.standing).keep_anchored());
+        core.life.tasks.spawn(Rc::clone(&core.standing).keep_syncs_recorded());
         core.life.tasks.spawn(Rc::clone(&core.standing).run_demotes());
         core.life.tasks.spawn(Rc::clone(&core.locking).ring_lock_alarms());
         core.life.tasks.spawn(Rc::clone(&core).accept_peers(listener));
@@ -369,6 +374,11 @@ impl Member {
                 tracing::warn!(
                     node = settings.name,
                     "staying out until this node's network is mended"
+                );
+            } else if core.life.awaits_notaries(&core.life.view()) {
+                tracing::warn!(
+                    node = settings.name,
+                    "only most of the masters can tell whether the store lacks a sync; start them"
                 );
             } else {
                 tracing::warn!(node = settings.name, "no master has admitted this node yet");
@@ -438,8 +448,10 @@ async fn refuse_old_disk(
     {
         return Err(JoinError::DiskWentBack);
     }
-    // It only waits, since a member that has outlived the store may yet vouch for the copy.
-    if disk.is_unproven_copy() && view.swept && !view.members.is_empty() {
+    // It only waits, since a member that has outlived the store may yet vouch for the copy. From
+    // level 17 the masters' notes tell whether it lacks a sync.
+    let is_in_doubt = disk.is_unproven_copy() && view.level < LEVEL_OF_0_8;
+    if is_in_doubt && view.swept && !view.members.is_empty() {
         return Err(DiskError::Unreachable(UNPROVEN_COPY.to_owned()).into());
     }
     Ok(())

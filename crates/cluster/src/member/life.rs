@@ -9,7 +9,7 @@ use glockworks_lock::Incarnation;
 use glockworks_runtime::{Tasks, sleep};
 use tokio::sync::Notify;
 
-use super::{Environment, Flushes, Lease, Masters, Reach};
+use super::{Environment, Flushes, Lease, Masters, Notaries, Reach};
 use crate::timing::LATE;
 use crate::view::Candidate;
 use crate::{Timing, TraceEvent, View};
@@ -37,6 +37,7 @@ pub(super) struct Life {
     pub masters: Masters,
     pub lease: Lease,
     pub flushes: Flushes,
+    pub notaries: Notaries,
     pub reach: Reach,
     pub tasks: Tasks,
 }

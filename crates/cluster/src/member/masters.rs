@@ -125,6 +125,11 @@ impl Masters {
         view.serving().filter(|id| links.get(id).is_some_and(|it| it.is_in_touch(now))).collect()
     }
 
+    /// Whether it serves or not.
+    pub fn hears(&self, master: MasterId) -> bool {
+        self.links.borrow().get(&master).is_some_and(|it| it.is_in_touch(self.clock.now()))
+    }
+
     /// Whether some master in the view, serving or not, has yet to answer.
     pub fn lacks_an_echo(&self) -> bool {
         self.links.borrow().values().any(|link| link.epoch.is_none())
@@ -369,6 +374,7 @@ impl Core {
         let view = self.life.view().mark();
         let is_on_trial = self.standing.health.is_on_trial && self.life.slot().is_none();
         sender.send(&Opening::Member { to: master, member, candidate, view, is_on_trial });
+        self.life.notaries.last_synced().inspect(|&state| sender.send(&ToMaster::Note(state)));
         self.life.masters.edit(master, |link| (link.sender, link.sighting) = (Some(sender), None));
         // These wait for the anchor or the disk, and only as long as this connection lasts.
         let held_back = glockworks_runtime::Tasks::default();
@@ -396,13 +402,26 @@ impl Core {
                 },
                 ToMember::Echo(echo) => self.note_echo(master, echo),
                 ToMember::Probe(_) => {}
-                ToMember::StoreReached(milestone) => self.life.disk.hear_of(milestone),
+                ToMember::StoreReached(milestone) => {
+                    self.life.disk.hear_of(milestone);
+                    self.life.note_run_in_use(milestone.run_id);
+                }
+                ToMember::Noted(state) => self.life.notaries.take_note(master, state),
                 // A member that has locks must go on hearing its master, whatever the disk does.
                 ToMember::DeviceHad(renewals) if self.life.slot().is_some() => {
                     let core = Rc::clone(self);
                     held_back.spawn(async move { _ = core.standing.check_device(&renewals).await });
                 }
-                // The echo waits behind this, and joining waits for the echo.
+                ToMember::StoreHad(state) if self.life.slot().is_some() => {
+                    let core = Rc::clone(self);
+                    held_back.spawn(async move { _ = core.standing.check_store(state).await });
+                }
+                // The echo waits behind these, and joining waits for the echo.
+                ToMember::StoreHad(state) => {
+                    if self.standing.check_store(state).await.is_err() {
+                        return;
+                    }
+                }
                 ToMember::DeviceHad(renewals) => {
                     if self.standing.check_device(&renewals).await.is_err() {
                         return;
@@ -462,6 +481,7 @@ impl Core {
             (link.heard_at, link.asked_at) = (now, None);
             link.refused = false;
         });
+        self.life.note_notarys_echo(master);
         self.life.environment.network.revoked().inspect(|it| it.note_whole_list());
         if echo.wants_comparison {
             self.standing.probe_all_links();
@@ -472,6 +492,10 @@ impl Core {
 
     pub(super) async fn send_pulses(self: Rc<Self>) {
         loop {
+            // Nothing else uses the disk while a member waits to be admitted.
+            if self.life.slot().is_none() && self.life.disk.is_broken() {
+                return self.standing.give_up("the disk that it had opened is gone");
+            }
             self.standing.send_pulse();
             self.locking.explain_delays();
             self.life.flush_for_comparison();

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `Core` | `masters` (connections), `join` |
 //! | `Fencer` | `duties`, `turns`, `notices`, `power` and `proof`: fencing others |
-//! | `Standing` | `health` (grading the links), `lease`, `bridge`, `anchor` (the ledger), `holding` |
+//! | `Standing` | `health` (grading the links), `lease`, `bridge`, `anchor` (the ledger), `notaries` (syncs), `holding` |
 //! | `Locking` | `locks`, `records`, `inspect` |
 //! | `Calling` | `calls`, `peers` |
 //! | `Life` | `life`, `flushes`, `reach`, `holders` |
@@ -29,6 +29,7 @@ mod lease;
 mod life;
 mod locks;
 mod masters;
+mod notaries;
 mod notices;
 mod peers;
 mod power;
@@ -44,7 +45,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
-use glockworks_disk::Disk;
+use glockworks_disk::{Disk, DiskError};
 use glockworks_lock::{
     ClientCounters, Incarnation, LockError, LockId, Mode, Request, Tenure, Told,
 };
@@ -65,6 +66,8 @@ use self::life::Life;
 pub use self::locks::{Holder, Keeper, LongJob};
 use self::locks::{Locking, Locks};
 use self::masters::Masters;
+pub use self::notaries::Committers;
+use self::notaries::Notaries;
 use self::notices::Notices;
 pub use self::proof::{Former, Neighbours};
 use self::reach::Reach;
@@ -161,6 +164,12 @@ impl Member {
         let Some(hindsight) = core.life.environment.hindsight.clone() else { return disk };
         let (era, slots) = (core.life.view.borrow().era, core.life.candidate.volume_slots);
         Rc::new(DoubtedDisk { disk, hindsight, era, slots })
+    }
+
+    /// The last step of a sync. Afterwards no copy of the block store that lacks the commits so far
+    /// can be taken for the disk. It waits for as long as the masters are away.
+    pub async fn confirm_commits(&self, by: Committers) -> Result<(), DiskError> {
+        self.core.life.confirm_commits(by).await
     }
 
     /// For how long it may still answer from its caches. Zero is a pause, not an end.

@@ -59,6 +59,7 @@ impl Standing {
         self.life.masters.close();
         self.locking.locks.fail_all();
         self.calling.calls.fail_all();
+        self.life.notaries.fail_all();
         self.life.announce();
     }
 
@@ -116,7 +117,7 @@ impl Standing {
 
     /// One that joined without reaching most masters would only be fenced, over and over.
     fn is_ready_to_join(&self, view: &View) -> bool {
-        if view.members.contains_key(&self.life.incarnation) {
+        if view.members.contains_key(&self.life.incarnation) || self.life.awaits_notaries(view) {
             return false;
         }
         let (reached, serving) = (self.life.masters.in_touch(view).len(), view.serving().count());

@@ -25,6 +25,17 @@ impl Memory {
         }
     }
 
+    pub fn witness(&self) -> Option<Witness> {
+        self.witness.get()
+    }
+
+    pub fn forget_unless_used(&self) {
+        if !self.has_written.get() && !self.knows_of_old_copy() {
+            self.witness.take();
+            self.ends.take();
+        }
+    }
+
     pub fn note_attached(&self, attached: &Attached) {
         self.observe(attached.witness);
         if self.witness.get().is_some_and(|it| it.run_id == attached.witness.run_id) {

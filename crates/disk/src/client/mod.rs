@@ -26,7 +26,7 @@ pub use self::session::waits_for_store;
 use crate::extents::{Content, split};
 use crate::hearsay::{Milestone, Sighting};
 use crate::interface::check_range;
-use crate::nbd::{Attached, SECTOR_BYTES};
+use crate::nbd::{Attached, Refusal, SECTOR_BYTES, Witness};
 use crate::{Disk, DiskError, DiskFuture, Headroom, Key, OnRot, Steps};
 
 /// Longer transfers are cut up, so that small requests can pass between the pieces.
@@ -51,6 +51,14 @@ impl StoreClient {
     /// answers is the wrong store. Dropping the handle abandons its open requests.
     pub fn open(&self) -> DiskFuture<Rc<dyn Disk>> {
         Box::pin(self.clone().connect().map_ok(|disk| Rc::new(disk) as Rc<dyn Disk>))
+    }
+
+    /// If it has no handle and has never written, nothing rests on the store that it has seen. That may
+    /// have been a copy, and the right one would be refused for not knowing the copy's run.
+    pub fn forget_unused_store(&self) {
+        if Rc::strong_count(&self.memory) == 1 {
+            self.memory.forget_unless_used();
+        }
     }
 
     pub async fn build(&self) -> Result<glockworks_net::Build, DiskError> {
@@ -221,6 +229,27 @@ impl Disk for StoreDisk {
 
     fn hear_of(&self, reached: Milestone) {
         self.session.memory().hear_of(reached);
+    }
+
+    fn witness(&self) -> Option<Witness> {
+        self.session.memory().witness()
+    }
+
+    fn require(&self, reached: Witness) -> DiskFuture<()> {
+        let memory = self.session.memory();
+        if memory.knows_of_old_copy() {
+            return Box::pin(ready(Err(DiskError::Replaced(Refusal::OldCopy.to_string()))));
+        }
+        // A volume that has been copied to a new store is dated by its ledger alone.
+        if memory.witness().is_some_and(|it| it.covers(reached) || it.store_id != reached.store_id)
+        {
+            return Box::pin(ready(Ok(())));
+        }
+        // Only the store knows all its runs. It is asked as if by the client that wrote that state.
+        let writer = StoreClient { memory: Rc::default(), ..self.session.client().clone() };
+        writer.memory.observe(reached);
+        writer.memory.has_written.set(true);
+        Box::pin(async move { Session::new(writer).connect().await.map(drop) })
     }
 
     fn can_share_key(&self) -> bool {

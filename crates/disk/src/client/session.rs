@@ -93,6 +93,10 @@ impl Session {
         }
     }
 
+    pub fn client(&self) -> &StoreClient {
+        &self.client
+    }
+
     pub fn memory(&self) -> &Memory {
         &self.client.memory
     }

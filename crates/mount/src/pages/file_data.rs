@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use glockworks_fs::access::Credentials;
 use glockworks_fs::interface::{
-    AttributeChanges, Attributes, Deadline, Error, InodeId, Operations, Result,
+    AttributeChanges, Attributes, Committers, Deadline, Error, InodeId, Operations, Result,
 };
 use nix::errno::Errno;
 
@@ -46,6 +46,22 @@ impl<F: Operations> FileData<F> {
             late_stores: LateStores::default(),
             write_backs: Cell::new(0),
         })
+    }
+
+    /// For a program that has asked for a sync, which must outlast an old copy of the disk too.
+    pub(crate) async fn sync(
+        &self,
+        inode: InodeId,
+        sync: impl AsyncFnOnce(&F, InodeId) -> Result<()>,
+    ) -> Outcome {
+        let filesystem = &self.cx.filesystem;
+        let stay = filesystem.stay(inode).filter(|_| !filesystem.is_durable(inode));
+        self.make_durable(inode, sync).await?;
+        let by = match stay.is_some() && filesystem.stay(inode) == stay {
+            true => Committers::ThisMember,
+            false => Committers::Anybody,
+        };
+        Ok(Box::pin(filesystem.confirm_commits(by)).await?)
     }
 
     pub(crate) async fn make_durable(

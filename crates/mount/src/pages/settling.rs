@@ -29,6 +29,10 @@ impl<F: Operations> FileData<F> {
         Ok(in_time(self.pages.backlog.all_landed()).await?)
     }
 
+    pub(crate) fn retains_pages(&self) -> bool {
+        !self.retained().files().is_empty()
+    }
+
     /// The file must not be freed under its backlog. No program waits for a release.
     pub(crate) async fn settle_for_release(self: &Rc<Self>, inode: InodeId, handle: u64) {
         if self.files.handles.borrow().can_map(handle) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use glockworks_fs::interface::{
-    Error, InodeId, Loss, LossCounts, LossTally, Operations, PAGE_BYTES,
+    Committers, Error, InodeId, Loss, LossCounts, LossTally, Operations, PAGE_BYTES,
 };
 use glockworks_fuse::abi::opcode;
 use glockworks_machine::linux::procfs::{Unseen, field_of};
@@ -64,7 +64,7 @@ impl<F: Operations> Session<F> {
             None => {}
         }
         self.data.merge_late_stores(call.inode, WHOLE_FILE).await?;
-        let synced = self.data.make_durable(call.inode, F::sync).await;
+        let synced = self.data.sync(call.inode, F::sync).await;
         let is_unblemished = has_stayed
             && self.cx.filesystem.losses_at_hand(call.inode) == Some(LossTally::default());
         if is_of_a_file
@@ -149,8 +149,17 @@ impl<F: Operations> Session<F> {
 
     pub(crate) async fn commit_everything(self: &Rc<Self>) -> Outcome<Result<(), Error>> {
         self.try_to_acquit_predecessor().await;
+        // A store to a retained page is a change that comes with no request.
+        let (changes, may_have_late_stores) = (self.changes.get(), self.data.retains_pages());
         self.data.settle_all_stores().await?;
-        let synced = self.cx.filesystem.sync_all().await;
+        let mut synced = self.cx.filesystem.sync_all().await;
+        // The `sync` of a machine that has changed nothing here waits for no master.
+        if synced.is_ok() && self.changes.get() > self.confirmed_changes.get() {
+            synced = Box::pin(self.cx.filesystem.confirm_commits(Committers::Anybody)).await;
+            if synced.is_ok() && !may_have_late_stores {
+                self.confirmed_changes.update(|confirmed| confirmed.max(changes));
+            }
+        }
         self.collect_losses();
         Ok(synced)
     }

@@ -14,6 +14,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{ready, try_join};
+use glockworks_disk::hearsay::{RunEnds, Sighting};
+use glockworks_disk::nbd::Witness;
 use glockworks_disk::{
     Disk, DiskError, DiskFuture, Headroom, Key, MOST_OPEN_PROBES, MemoryDisk, MemoryMedium, Steps,
 };
@@ -35,6 +37,10 @@ type Tripwire = Box<dyn FnOnce(ProcessId)>;
 pub struct SharedDisk {
     /// Every write is durable, and nodes that start from now on check it as they would a device.
     pub is_device: Cell<bool>,
+    /// Where each of its earlier runs ended, if it tells nodes how far it has come, as the store does.
+    pub run_ends: RefCell<Option<Vec<u64>>>,
+    /// A node has shown it to lack something.
+    pub is_old_copy: Cell<bool>,
     medium: MemoryMedium,
     links: Rc<Links>,
     longest_service: Duration,
@@ -60,10 +66,17 @@ pub struct SharedDisk {
 }
 
 impl SharedDisk {
+    pub fn witness(&self) -> Option<Witness> {
+        let run = self.run_ends.borrow().as_ref()?.len() as u64;
+        Some(Witness { store_id: 1, run_number: run, run_id: run, position: self.writes.get() })
+    }
+
     pub fn new(medium: MemoryMedium, links: Rc<Links>, longest_service: Duration) -> Rc<Self> {
         let (stalls, flush_stalls, reads, writes, tripwire, fenced) = Default::default();
         Rc::new(Self {
             is_device: Cell::new(false),
+            run_ends: RefCell::default(),
+            is_old_copy: Cell::new(false),
             medium,
             links,
             longest_service,
@@ -408,6 +421,22 @@ impl Disk for Handle {
         let lengths = steps.places().map(|pieces| pieces.iter().map(|it| it.1.len()).sum());
         let longest = lengths.max().unwrap_or(0);
         self.0.transfer(bytes, 0, longest, move |client| Box::pin(ready(client.land(&steps))))
+    }
+
+    fn witness(&self) -> Option<Witness> {
+        self.0.disk.witness()
+    }
+
+    fn sighting(&self) -> Option<Sighting> {
+        Some(Sighting { latest: self.witness()?.into(), ends: RunEnds::default() })
+    }
+
+    fn require(&self, reached: Witness) -> DiskFuture<()> {
+        let disk = &self.0.disk;
+        let end = disk.run_ends.borrow().iter().flatten().nth(reached.run_number as usize).copied();
+        disk.is_old_copy.update(|is_old| is_old || end.is_some_and(|end| end < reached.position));
+        let refusal = disk.is_old_copy.get().then(|| DiskError::Replaced("an old copy".into()));
+        Box::pin(ready(refusal.map_or(Ok(()), Err)))
     }
 
     fn flush(&self) -> DiskFuture<()> {

@@ -19,7 +19,7 @@ use glockworks_cluster::{
     Environment, Incarnation, JoinError, MasterSettings, Member, MemberSettings, MemoryNotebook,
     ModeTrace, Recovery, Timing, TraceEvent, run_master_until,
 };
-use glockworks_disk::{Disk, DiskFuture, MemoryMedium};
+use glockworks_disk::{Disk, DiskError, DiskFuture, MemoryMedium};
 
 pub use faults::{Direction, FLAWS, Fault, SMALL_MTU};
 pub use lives::{Life, Lives, Stage};
@@ -192,7 +192,9 @@ impl Farm {
             (settings.locks, settings.origin) = (self.plan.client_locks, origin);
             settings.timing = self.timing.get();
             let member = match Member::join(&environment, settings).await {
-                Err(JoinError::DiskWentBack) => return self.refusals.update(|it| it + 1),
+                Err(JoinError::DiskWentBack | JoinError::Disk(DiskError::Replaced(_))) => {
+                    return self.refusals.update(|it| it + 1);
+                }
                 joined => joined.expect("the node must join"),
             };
             let life = self.lives.begin(&member, host, &self.disk);
@@ -225,8 +227,12 @@ impl Farm {
 
     fn environment(self: &Rc<Self>, host: Host) -> Environment {
         let (process, disk) = (world().current_process(), Rc::clone(&self.disk));
-        let open_disk =
-            move || -> DiskFuture<Rc<dyn Disk>> { Box::pin(ready(Ok(disk.open(host, process)))) };
+        let open_disk = move || -> DiskFuture<Rc<dyn Disk>> {
+            Box::pin(ready(match disk.is_old_copy.get() {
+                true => Err(DiskError::Replaced("an old copy".into())),
+                false => Ok(disk.open(host, process)),
+            }))
+        };
         let mut environment = Environment::new(
             self.switch.plug_in(host, process),
             self.view_store.connect(host, process),
@@ -235,6 +241,7 @@ impl Farm {
         );
         environment.fence_agent = self.power.get().map(|it| Rc::new(power::Agent(it.clone())) as _);
         environment.watchdog = self.power.get().and_then(|it| it.watchdog.get());
+        environment.masters = self.plan.masters.into();
         environment.hindsight = self.disk.is_device.get().then(Rc::default);
         environment.trace = Some(Rc::new(WatchedTrace(Rc::clone(self))));
         environment

@@ -47,7 +47,7 @@ async fn take_snapshots(simulation: Rc<Simulation>) {
         let changed = first.differences(&last).into_iter().find(|it| !CLUSTER_AREA.contains(it));
         assert_eq!(changed, None, "a sector changed during a hold");
         let copy = Scratch::over(first.open()).open();
-        let adopted = adopt(&*copy, 7).await;
+        let adopted = adopt(&*copy, 7, None).await;
         assert!(
             matches!(adopted, Ok(glockworks_format::Adopted::Usable)),
             "cannot adopt the snapshot: {adopted:?}"

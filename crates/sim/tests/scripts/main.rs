@@ -36,6 +36,7 @@ mod long_timeouts;
 mod lost_masters;
 mod lost_races;
 mod moves;
+mod noted_syncs;
 mod opens;
 mod outages;
 mod overlaps;

@@ -1,0 +1,228 @@
+//! Having the block store's state recorded elsewhere before a sync is confirmed, so that a copy which
+//! lacks that sync is refused even after a crash of everything.
+//!
+//! Most masters note the state, and nobody joins on a restarted store before it has heard most of them.
+//! If too few can, the ledger's serial is raised and the view store records that, which every joiner
+//! reads. Only syncs wait for either, and never a commit. See journal/noting-the-disks-marks.md.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use glockworks_disk::DiskError;
+use glockworks_disk::nbd::Witness;
+use glockworks_lock::MasterId;
+use glockworks_net::LEVEL_OF_0_8;
+use glockworks_runtime::{Instant, now, sleep, timeout};
+use tokio::sync::Notify;
+
+use super::anchor::AnchorError;
+use super::{Life, Standing};
+use crate::View;
+use crate::protocol::ToMaster;
+use crate::timing::{LATE, PROMPT_NOTE};
+
+/// Who may have made the commits that a sync answers for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Committers {
+    /// The last of them was this member's, so the store's answer to it has said how far they reach.
+    ThisMember,
+    Anybody,
+}
+
+#[derive(Default)]
+pub struct Notaries {
+    masters: RefCell<BTreeMap<MasterId, Notary>>,
+    /// The store's latest run in which a master has said that members were at work.
+    run_in_use: Cell<Option<u64>>,
+    /// The last state that this member has had recorded for a sync.
+    last_synced: Cell<Option<Witness>>,
+    /// Syncs are numbered. One round serves all that came before it began.
+    asked: Cell<u64>,
+    answered: Cell<u64>,
+    has_work: Notify,
+    has_news: Notify,
+    has_answered: Notify,
+}
+
+#[derive(Default)]
+struct Notary {
+    /// The run that the store was in at its last echo. What it knew of earlier runs came before that.
+    heard_in: Option<u64>,
+    noted: Option<Witness>,
+    /// When it last failed to be prompt. Others are asked first.
+    late_at: Option<Instant>,
+}
+
+impl Notaries {
+    /// Wakes the syncs that wait, once the incarnation is over.
+    pub fn fail_all(&self) {
+        self.has_answered.notify_waiters();
+    }
+
+    /// A master that is new, or has lost its notes, is given it.
+    pub fn last_synced(&self) -> Option<Witness> {
+        self.last_synced.get()
+    }
+
+    pub fn take_note(&self, master: MasterId, noted: Witness) {
+        self.masters.borrow_mut().entry(master).or_default().noted = Some(noted);
+        self.has_news.notify_waiters();
+    }
+
+    fn has_noted(&self, master: MasterId, state: Witness) -> bool {
+        self.masters
+            .borrow()
+            .get(&master)
+            .and_then(|it| it.noted)
+            .is_some_and(|it| it.covers(state))
+    }
+}
+
+impl Life {
+    fn store_run(&self) -> Option<u64> {
+        self.disk.witness().map(|it| it.run_id)
+    }
+
+    /// Of all the masters that there should be, since the view forgets those that are away.
+    fn majority_of_masters(&self, view: &View) -> usize {
+        let names: BTreeSet<_> = view.masters.values().map(|it| &it.name).collect();
+        self.environment.masters.max(names.len()) / 2 + 1
+    }
+
+    pub(super) fn note_notarys_echo(&self, master: MasterId) {
+        let (mut masters, run) = (self.notaries.masters.borrow_mut(), self.store_run());
+        if std::mem::replace(&mut masters.entry(master).or_default().heard_in, run) != run {
+            masters.retain(|it, _| self.view.borrow().masters.contains_key(it));
+            self.notaries.has_news.notify_waiters();
+        }
+    }
+
+    pub(super) fn note_run_in_use(&self, run: u64) {
+        if self.store_run() == Some(run) {
+            self.notaries.run_in_use.set(Some(run));
+        }
+    }
+
+    /// The masters that it hears, and has heard since the store last started. The promptest come first.
+    fn notaries_at_hand(&self) -> Vec<MasterId> {
+        let (masters, run) = (self.notaries.masters.borrow(), self.store_run());
+        let is_fit = |id: &MasterId| masters[id].heard_in == run && self.masters.hears(*id);
+        let mut fit = Vec::from_iter(masters.keys().copied().filter(is_fit));
+        fit.sort_by_key(|id| masters[id].late_at);
+        fit
+    }
+
+    /// Whether the store may lack a sync that only masters which are away have noted. A member that has
+    /// left the view did so in the ledger, which dates the disk by itself.
+    pub(super) fn awaits_notaries(&self, view: &View) -> bool {
+        view.level >= LEVEL_OF_0_8
+            && !view.members.is_empty()
+            && self.store_run().is_some_and(|run| self.notaries.run_in_use.get() != Some(run))
+            && self.notaries_at_hand().len() < self.majority_of_masters(view)
+    }
+
+    /// Returns once no copy of the store that lacks the commits so far can be taken for the disk.
+    pub(super) async fn confirm_commits(&self, by: Committers) -> Result<(), DiskError> {
+        if self.view.borrow().level < LEVEL_OF_0_8 || self.store_run().is_none() {
+            return Ok(());
+        }
+        if by == Committers::Anybody {
+            // Its answer, like any other, says how far the store has come.
+            self.disk.flush().await?;
+        }
+        let notaries = &self.notaries;
+        notaries.asked.update(|count| count + 1);
+        let number = notaries.asked.get();
+        notaries.has_work.notify_one();
+        while notaries.answered.get() < number {
+            if self.is_over() {
+                return Err(DiskError::Fenced);
+            }
+            notaries.has_answered.notified().await;
+        }
+        Ok(())
+    }
+
+    /// Asks no more masters than must answer, unless one of those is late. False if too few do.
+    async fn gather_notes(&self, state: Witness) -> bool {
+        let (notaries, fit) = (&self.notaries, self.notaries_at_hand());
+        let needed = self.majority_of_masters(&self.view.borrow());
+        let Some((first, others)) = fit.split_at_checked(needed) else { return false };
+        let lacks_it = |master: &&MasterId| !notaries.has_noted(**master, state);
+        let enough = async || {
+            while fit.len() - fit.iter().filter(lacks_it).count() < needed {
+                notaries.has_news.notified().await;
+            }
+        };
+        for (asked, patience) in [(first, PROMPT_NOTE), (others, LATE)] {
+            for &master in asked.iter().filter(lacks_it) {
+                self.masters.send(master, &ToMaster::Note(state));
+            }
+            if timeout(patience, enough()).await.is_ok() {
+                return true;
+            }
+            for &master in Vec::from_iter(asked.iter().filter(lacks_it)) {
+                notaries.masters.borrow_mut().entry(master).or_default().late_at = Some(now());
+            }
+        }
+        false
+    }
+}
+
+impl Standing {
+    pub(super) async fn keep_syncs_recorded(self: Rc<Self>) {
+        let notaries = &self.life.notaries;
+        loop {
+            while notaries.answered.get() == notaries.asked.get() {
+                notaries.has_work.notified().await;
+            }
+            let round = notaries.asked.get();
+            match self.record_store().await {
+                Ok(()) => notaries.answered.set(round),
+                Err(AnchorError::Disk(error)) => {
+                    self.note_disk_error(&error);
+                    sleep(PROMPT_NOTE).await;
+                }
+                Err(AnchorError::Fork | AnchorError::Ending) => return,
+            }
+            notaries.has_answered.notify_waiters();
+        }
+    }
+
+    async fn record_store(&self) -> Result<(), AnchorError> {
+        let (life, mut serial) = (&self.life, None);
+        loop {
+            // Afresh each time: a store that has restarted has accounted for the state before.
+            let state = life.disk.witness().expect("only a store's syncs are recorded");
+            // A note of an old copy would have the right disk refused.
+            life.disk.require(state).await?;
+            let is_dated = serial.is_some_and(|it| life.view.borrow().disk_serial >= it);
+            if is_dated || life.gather_notes(state).await {
+                // With their answers, the masters have passed on all that they know of the store.
+                life.disk.require(state).await?;
+                life.notaries.last_synced.set(Some(state));
+                return Ok(());
+            }
+            // Until the shards have moved, a ledger that advances would keep the lost masters in.
+            let view = life.view();
+            if serial.is_none() && view.serving().count() > 0 && !life.masters.has_lost_most(&view)
+            {
+                serial = Some(self.raise_serial().await?);
+            }
+            let news = async {
+                tokio::select! {
+                    biased;
+                    () = life.notaries.has_news.notified() => {}
+                    () = life.changed.notified() => {}
+                }
+            };
+            _ = timeout(PROMPT_NOTE, news).await;
+        }
+    }
+
+    /// Ends the member if the store lacks a state that a master has noted.
+    pub(super) async fn check_store(&self, noted: Witness) -> Result<(), DiskError> {
+        self.life.disk.require(noted).await.inspect_err(|error| self.note_disk_error(error))
+    }
+}
