@@ -1685,3 +1685,11 @@ One promise was narrowed without a change to any test: [the limit on an append's
 A model that had not written it read it against the commit (a2169451). **It is as strict.** Every other command is judged as before, and `remove` must both fail and say "only root may do this".
 That refusal comes from the folder of records, so this test shows nothing about a user's rights once root has opened `remove` to users.
 The only other change to tests in the last three commits (f36f6cda) adds two scripts of open bugs, and replaces no check.
+
+## 0.8.0
+
+With [syncs that wait for the masters' notes](noting-the-disks-marks.md). No second reader has checked these yet.
+
+- `sync-needs-a-master` demanded that a sync succeeds with no master, which is [the loss](bugs/unnoted-disk-goes-back-far.md) itself. `sync-waits-for-a-master` demands that a `close` still commits then, that one master ends the sync's wait, and that nobody is fenced.
+- `held-writeback-may-wait` waited for its writeback by `msync`, which now needs a master. It waits by `close`, with the same limit.
+- `waiting-node-refuses-right-disk` had its node wait because the folder was a copy, which no longer makes it wait. It now waits because two masters are away.

@@ -1,8 +1,5 @@
 +++
-status = "limit"
-class = "lost-data"
-issue = "**A copy of the store's folder that is under 1.5 s old is believed if it is written over the folder** after every process has crashed. That is 5 s just after a start, or if the masters have lost their notes. Put a copy into an empty folder."
-races = ["copy-over-the-folder-believed"]
+status = "fixed"
 +++
 
 # A recent copy that is written over the store's folder is believed
@@ -16,14 +13,10 @@ If the folder is emptied first, nodes wait.
 
 The store knows a copy by its log's inode number and time of birth. `cp` writes into a file that exists, so both stay.
 
-## Why it stays
+## The fix
 
-The masters' [notes](../noting-the-disks-marks.md) have any copy refused that is more than 1.5 s old. For a younger one, the folder holds the very bytes that a power cut at that moment would have left, so [the proof for a replica](recent-replica-of-disk-believed.md#why-no-fix-is-possible) holds for all that the files contain.
-
-Unlike a replica, `cp` does leave a trace in the files' change times. But so does a `chown`, a `chmod`, a relabelling by SELinux, or a backup that puts times of access back, and those leave the right disk.
-A store that went by them would keep a farm from starting by itself after a power cut (P87), as `provenance` [already can](moved-store-keeps-nodes-waiting.md). That is reasoned, and was not built.
+[Each sync on the block store waits for the masters' notes](../noting-the-disks-marks.md#syncs-that-wait), from level 17. So it no longer matters how a copy was put back.
 
 ## The test
 
-[`copy-over-the-folder-believed`](../../tests/bugs/lost/copy-over-the-folder-believed.py) is expected to fail, unless etcd or a master happens to hear in time.
-[`store-without-noted-sync-believed`](../../tests/bugs/lost/store-without-noted-sync-believed.py) writes an older copy over the folder, which is refused.
+[`copy-over-the-folder-believed`](../../tests/bugs/lost/copy-over-the-folder-believed.py), unchanged.

@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 class = "lost-data"
 issue = "**A SAN device that has gone back by less than half a second is believed** until a node misses its last renewal, and for good if none does. So can a rollback of Ceph's image that falls inside a renewal. Replicate synchronously, and roll back no image that is mounted."
 races = ["device-goes-back-unnoticed", "device-goes-back-under-writer"]
@@ -38,11 +38,11 @@ and each read from the device checks all the marks. That is about 70 lines.
 In the second case the mark is written on the old copy, and vouches for nothing. A mark after every commit, read back before the next, would close that. It would still miss a writer that crashes after its `fsync`,
 unless each `fsync` also waited for a master, and [then a crash of everything](recent-replica-of-disk-believed.md). By reading, the trial already cost a write for each demote, a message to every member from every master, and a sector for each writer after every read.
 
-## Why no check can end it
+## Why no check alone can end it
 
 Let a node's `fsync` return, the device drop that one commit, and the node crash. Compare that with a crash just before the commit. The device is the same in both, and in the second the others must replay the journal and go on.
-So they can be told apart only if each `fsync` waits until another machine knows of it. If that is a master, the same holds for a crash of both. It ends only with [a durable write elsewhere for each sync](recent-replica-of-disk-believed.md#why-no-fix-is-possible).
-That [was built](../noting-the-disks-marks.md#the-two-forms), and lost: a sync then fails while the masters are away.
+So they can be told apart only if each `fsync` waits until another machine knows of it. If that is a master, the same holds for a crash of both. It ends only with [a durable write elsewhere for each sync](recent-replica-of-disk-believed.md#why-no-fix-is-possible-without-a-wait).
+The block store [now has that](../noting-the-disks-marks.md#syncs-that-wait). A device has no position to note, so it needs marks that are read back, which is the fix that is left to try.
 
 While the writer lives, a mark helps only if each commit is read back after it, since a device can go back to just after any mark. [Checksums](silent-damage-is-believed.md) do not help, as they go back with the data.
 A prototype with marks that were read back did pass both scripts, with 61 reads for each task in place of 21, and a third more processor time.

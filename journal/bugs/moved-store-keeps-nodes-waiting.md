@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**If the store's folder is moved to another disk after a crash of everything, no node joins,** though nothing is missing. Remove its file `provenance`."
-races = ["moved-store-keeps-nodes-waiting"]
+status = "fixed"
 +++
 
 # A store that was moved after a crash keeps nodes waiting
@@ -15,10 +12,10 @@ An independent reader of the manual's changes found that this cost of [a fix](re
 
 A move to another file system makes new files, as an old copy does. No process is left that could tell the two apart, so the store takes the safe side.
 
-## What is left to try
+## The fix
 
-The masters' [notes](../noting-the-disks-marks.md#what-could-not-be-deleted) are up to 1.5 s behind, so they cannot vouch for a moved folder. A cure needs a record of the last confirmed write that is kept outside the folder, as [a lagging replica](recent-replica-of-disk-believed.md) does.
+[Each sync on the block store waits for the masters' notes](../noting-the-disks-marks.md#syncs-that-wait), from level 17. They tell whether a folder lacks a sync, so from that level a node no longer asks whether it is a copy. One that lacks only what was closed in its last moments, and never synced, is now taken.
 
 ## The test
 
-[`moved-store-keeps-nodes-waiting`](../../tests/bugs/stuck/moved-store-keeps-nodes-waiting.py) shows it, and demands that the way out works.
+[`moved-store-keeps-nodes-waiting`](../../tests/bugs/stuck/moved-store-keeps-nodes-waiting.py), unchanged.

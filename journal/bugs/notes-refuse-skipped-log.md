@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**After `skip-damaged-log`, nodes can refuse the store as an old copy,** though you did all that its message said. Stop every node and master, and delete each `master-N.notes` and the store's `old-copy`."
-no_test_yet = "A throwaway script showed it. A test must damage a record that is after the log's checkpoint, and that the masters have noted."
+status = "fixed"
 +++
 
 # The masters' notes refuse a store whose damaged log was given up on purpose
@@ -22,6 +19,10 @@ In three of them the same folder and etcd were then started without the notes an
 
 The step "stop every master" was there so that they [forget how far the store had come](old-copy-displaces-right-disk.md#the-cost). They now remember.
 
-## What is left to try
+## The fix
 
-The manual now has the extra step, but the store's message (`StoreError::DamagedLog`) lacks it. Better, the store could tell nodes that the run was cut short by consent.
+Such a store does lack confirmed syncs, so the refusal is right, and the steps were wrong. The message and the manual now give the one way to go back on purpose, which is to empty etcd. Notes count only in their era.
+
+## The test
+
+[`notes-refuse-skipped-log`](../../tests/bugs/answers/notes-refuse-skipped-log.py) does what the message says.

@@ -1,8 +1,5 @@
 +++
-status = "limit"
-class = "lost-data"
-issue = "**A replica of the disk that lags by under 1.5 s is believed** if every process that saw the later state has crashed or is cut off. That is 5 s just after a start, or if the masters have lost their notes. So, rarely, is one from the moments in which over 256 nodes left together. Replicate synchronously."
-races = ["recent-replica-of-disk-believed"]
+status = "fixed"
 +++
 
 # A replica of the disk that lags by a moment is believed after a crash of everything
@@ -13,15 +10,15 @@ It is what the fix for [a recent copy](recent-copy-of-disk-believed.md) has left
 
 By reading, a replica from a stop of over 256 nodes is believed too, if one of them crashed in it, or if the view has changed over 256 times since its newest record.
 
-## Why no fix is possible
+## Why no fix is possible without a wait
 
 Take two histories. In one, everything loses power just before a write. In the other, that write is synced, everything loses power, and the disk comes back without it. In the first the farm must start (P2), and in the second it must not.
-Afterwards the disk is the same in both, bit for bit. So they can differ only if the sync waited for something else that is durable. Nodes have no disks, so that is etcd or a master's disk.
-A sync is promised to work without etcd (P84), and [a build in which it waits for the masters](../noting-the-disks-marks.md#the-two-forms) fails it while they are away, and makes the main job dearer.
+Afterwards the disk is the same in both, bit for bit. So they can differ only if the sync waited for something else that is durable. Telling etcd twenty times a second [was built](recent-copy-of-disk-believed.md#what-was-tried), and only narrowed the gap.
 
-Telling etcd twenty times a second [was built](recent-copy-of-disk-believed.md#what-was-tried), and only narrowed the gap. What is kept narrows it from 5 s to 1.5 s: the masters [note the disk's marks](../noting-the-disks-marks.md) in the background.
+## The fix
+
+[Each sync on the block store waits for the masters' notes](../noting-the-disks-marks.md#syncs-that-wait), from level 17. That entry has the cost. It stays open [on a device and on Ceph](device-goes-back-while-masters-away.md).
 
 ## The test
 
-[`recent-replica-of-disk-believed`](../../tests/bugs/lost/recent-replica-of-disk-believed.py) is expected to fail, unless etcd or a master happens to hear in time.
-Outside the window the copy is refused, on [the store](../../tests/bugs/lost/store-without-noted-sync-believed.py), [a device](../../tests/bugs/lost/device-without-noted-sync-believed.py) and [Ceph](../../tests/bugs/lost/ceph-without-noted-sync-believed.py).
+[`recent-replica-of-disk-believed`](../../tests/bugs/lost/recent-replica-of-disk-believed.py), unchanged. Older copies are tried on [the store](../../tests/bugs/lost/store-without-noted-sync-believed.py), [a device](../../tests/bugs/lost/device-without-noted-sync-believed.py) and [Ceph](../../tests/bugs/lost/ceph-without-noted-sync-believed.py).

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**The masters' notes miss an old copy of the store that starts five times before a node joins,** as in a loop of crashes. After a crash of everything it is then believed if it lags by under 5 s, or by as long as etcd was away. Replicate synchronously."
-no_test_yet = "A throwaway script showed it. A test is `store-without-noted-sync-believed` with four more starts of the store."
+status = "fixed"
 +++
 
 # An old copy that has started five times is believed
@@ -21,6 +18,13 @@ The counter read 70, where 169 had been synced. With three starts in step 3, the
 
 A store tells where its last four runs ended (`RUNS_TOLD`), and a noted run that it does not tell of [condemns nothing](old-copy-displaces-right-disk.md). Each start is a run, even if no node attaches.
 
-## What is left to try
+## The fix
 
-Not counting a run in which nothing was written, or letting a node ask where a given run ended. Nothing has been tried.
+A master gives each node the last state that a sync has had noted, and the node has the store account for it, as a client does for what it has written itself (`Disk::require`). The store knows all its runs, so neither their number nor a run that it has never had lets a copy pass.
+Leaving out the runs in which nothing was written would not do: a copy can be taken in just such a run.
+
+It costs a node one more handshake with the store for each master that it connects to, and a task nothing.
+
+## The test
+
+[`restarted-store-outruns-notes`](../../tests/bugs/lost/restarted-store-outruns-notes.py), whose copy is also from before the store's last start.

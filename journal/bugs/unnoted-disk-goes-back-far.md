@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "lost-data"
-issue = "**A disk can go back unseen by as long as every master was away,** if all nodes then crash. It can also go back by as long as etcd was away, if the masters that have notes start after the first node. Replicate synchronously, and start every master before the nodes."
-no_test_yet = "Throwaway scripts showed it on the store and on a device. A test needs only `going_back.py`, and the masters killed before the copy."
+status = "fixed"
 +++
 
 # A disk goes back by more than the manual's 5 s
@@ -22,13 +19,15 @@ The node mounted the copy after 7 s, and confirmed a new sync there. It ended wh
 
 ## The cause
 
-Both bounds rest on the masters: they write the notes, and they alone tell etcd. But a node that has its locks [syncs without them](../../tests/bugs/stuck/sync-needs-a-master.py).
+Both bounds rest on the masters: they write the notes, and they alone tell etcd. But a node that has its locks synced without them.
 A joining node [waits only 3 s](../noting-the-disks-marks.md#wrong-guesses) for a master that is away, since one is promised to be enough.
 
-## Why it is no limit
+## The fix
 
-Its finder took it for one, by [the proof for a replica](recent-replica-of-disk-believed.md#why-no-fix-is-possible). A second model read that argument, and found that it does not hold. Nothing below has been built.
+Its finder took it for a limit. A second model found that the argument does not hold: the two histories are alike only if syncs must succeed while the masters are away.
+[Each sync on the block store waits for the masters' notes](../noting-the-disks-marks.md#syncs-that-wait), from level 17. With no master it waits, and fails after 25 s. Nobody joins on a restarted store before most masters have been heard. That entry has the cost.
+It stays open [on a device and on Ceph](device-goes-back-while-masters-away.md).
 
-- While the masters are away and etcd works, nodes could tell etcd their marks in the background, so that no sync waits.
-- If the masters with notes come late, those notes are durable, so the two histories differ. A master without notes could hold joins back, at the cost of P88 and P143.
-- With both away, the histories are alike only if syncs must succeed. That is this project's promise, and an error within 30 s would meet the brief.
+## The test
+
+[`unnoted-disk-goes-back-far`](../../tests/bugs/lost/unnoted-disk-goes-back-far.py) tries `fsync`, `msync`, `syncfs` and `O_DSYNC`. `sim/scripts/noted_syncs` has the late masters. [`sync-waits-for-a-master`](../../tests/bugs/stuck/sync-waits-for-a-master.py) and [`bad-disk-of-master-stops-syncs`](../../tests/bugs/stuck/bad-disk-of-master-stops-syncs.py) hold what must go on working.

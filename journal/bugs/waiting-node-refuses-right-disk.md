@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**A node that has waited on a copy of the store's folder ends when the right folder comes back**, and calls that an old copy. Start the node again, and leave the store as it is."
-scripts = ["waiting-node-refuses-right-disk"]
+status = "fixed"
 +++
 
 # A node that has waited on a copy calls the right disk an old copy
@@ -19,10 +16,10 @@ The wait came with [a fix](recent-copy-of-disk-believed.md). Before it, such a c
 
 A node remembers the store's run from the moment that it attaches (`Memory::note_attached`), even if it only waits. The right folder does not know the copy's run, and refuses whoever has seen it.
 
-## What is left to try
+## The fix
 
-Forgetting what was seen of an unproven copy, if the node has had no key there. Nothing has been tried.
+A process that has written nothing, and has no handle open, forgets the store that it has seen (`StoreClient::forget_unused_store`). A candidate whose handle is refused begins again. It costs a task nothing.
 
 ## The test
 
-[`waiting-node-refuses-right-disk`](../../tests/bugs/answers/waiting-node-refuses-right-disk.py) is expected to fail.
+[`waiting-node-refuses-right-disk`](../../tests/bugs/answers/waiting-node-refuses-right-disk.py). Its node now waits for masters, since from level 17 a copy alone makes nobody wait.
