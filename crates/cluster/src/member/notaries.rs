@@ -113,13 +113,23 @@ impl Life {
         fit
     }
 
+    /// Whether the ledger may stand in for the masters' notes just now.
+    fn may_raise_serial(&self) -> bool {
+        let view = self.view.borrow();
+        let heard = view.masters.keys().filter(|&&it| self.masters.hears(it)).count();
+        // The next echoes may show a restarted store to be an old copy. And until the shards have moved, a
+        // ledger that advances would keep the lost masters in.
+        heard > 0 && self.notaries_at_hand().len() == heard && !self.masters.has_lost_most(&view)
+    }
+
     /// Whether the store may lack a sync that only masters which are away have noted. A member that has
     /// left the view did so in the ledger, which dates the disk by itself.
     pub(super) fn awaits_notaries(&self, view: &View) -> bool {
         view.level >= LEVEL_OF_0_8
             && !view.members.is_empty()
             && self.store_run().is_some_and(|run| self.notaries.run_in_use.get() != Some(run))
-            && self.notaries_at_hand().len() < self.majority_of_masters(view)
+            && (self.notaries_at_hand().len() < self.majority_of_masters(view)
+                || self.disk.is_reconnecting())
     }
 
     /// Returns once no copy of the store that lacks the commits so far can be taken for the disk.
@@ -204,10 +214,7 @@ impl Standing {
                 life.notaries.last_synced.set(Some(state));
                 return Ok(());
             }
-            // Until the shards have moved, a ledger that advances would keep the lost masters in.
-            let view = life.view();
-            if serial.is_none() && view.serving().count() > 0 && !life.masters.has_lost_most(&view)
-            {
+            if serial.is_none() && life.may_raise_serial() {
                 serial = Some(self.raise_serial().await?);
             }
             let news = async {

@@ -255,7 +255,12 @@ impl Session {
             match self.connect().await {
                 Ok((next, attached)) => (stream, run) = (next, attached.witness),
                 Err(error) => {
-                    tracing::error!(%error, "giving up on the block store");
+                    if matches!(error, DiskError::Replaced(_)) && !self.memory().has_written.get() {
+                        // The one that it had read may have been the old copy.
+                        tracing::warn!("the block store has been replaced by another");
+                    } else {
+                        tracing::error!(%error, "giving up on the block store");
+                    }
                     return self.step(|requests| requests.fail(error));
                 }
             }
