@@ -14,7 +14,7 @@ librbd reads an image's size and snapshots before it begins to watch the image, 
 
 ## The fix
 
-`Image::open` compares each handle that can write with a fresh reading, once its watch stands. If they differ it calls at the header, which has librbd read it again. That covers a rejoining node, the guarded handle and the tools too.
+`Image::open` compares each handle that can write with a fresh reading, once its watch stands. If they differ it calls at the header, which has librbd read it again. That covers a rejoining node, the guarded handle and the tools too. A new member also learns of snapshots once it is in, in case it was cut off from Ceph meanwhile.
 Opening the image again was tried first on paper. It never ends if each opening meets a snapshot, as in the test.
 
 ## The cost

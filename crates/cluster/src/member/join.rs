@@ -399,6 +399,10 @@ impl Member {
             }
             tracing::warn!(node = settings.name, "still joining; `glockworks status` may show why");
         }
+        // No hold has asked it to, and it may have been cut off while a snapshot was taken.
+        if !core.life.is_over() {
+            core.life.disk.learn_of_snapshots().await?;
+        }
         let Some(slot) = core.life.slot().filter(|_| !core.life.is_over()) else { return Ok(None) };
         member.slot = slot;
         environment.had_troubled_links.set(false);

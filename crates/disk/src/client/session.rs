@@ -255,12 +255,14 @@ impl Session {
             match self.connect().await {
                 Ok((next, attached)) => (stream, run) = (next, attached.witness),
                 Err(error) => {
-                    if matches!(error, DiskError::Replaced(_)) && !self.memory().has_written.get() {
+                    let error = match error {
                         // The one that it had read may have been the old copy.
-                        tracing::warn!("the block store has been replaced by another");
-                    } else {
-                        tracing::error!(%error, "giving up on the block store");
-                    }
+                        DiskError::Replaced(_) if !self.memory().has_written.get() => {
+                            DiskError::Replaced(Refusal::DifferentDisk.to_string())
+                        }
+                        error => error,
+                    };
+                    tracing::error!(%error, "giving up on the block store");
                     return self.step(|requests| requests.fail(error));
                 }
             }
