@@ -1,6 +1,6 @@
 +++
 topic = "fencing"
-about = "what masters keep on their own disks, and why no sync waits for it"
+about = "what masters keep on their own disks, and why a sync on the block store waits for it"
 +++
 
 # Noting the disk's marks
@@ -13,7 +13,7 @@ Nothing at all knew how new etcd must be [until a node had mounted](bugs/idle-ra
 If the disk and every other durable record go back together and every process dies, that is a power cut at the earlier moment, bit for bit. So either each sync waits for a second place, or some rollback passes.
 ext4, XFS and btrfs all believed a disk that went back while unmounted (one run each).
 
-## What is built
+## What release 0.7.0 built
 
 Each master keeps a file of two pages, which it writes in turn, at most every 250 ms and only if something has changed (`cluster::master::{notes, notebook}`). It holds the protocol's level, the era, and the disk's latest *marks*.
 
@@ -53,8 +53,8 @@ These are for one task of `yardstick render`, at 100 a second from four nodes on
 The machine was heavily loaded, so the counts say more than the times. On a device, with one master, that load swamped the comparison: four runs of the six fell behind the rate.
 Processor time was 25.0, 22.1 and 19.5 ms in the background, and 18.9, 28.6 and 15.1 ms waiting, which shows nothing. Packets were 69, 57 and 58, against 66, 85 and 65.
 
-**With every master killed, the waiting form's `fsync` gave `EIO` after 25 s.** The other's returned at once ([`sync-needs-a-master`](../tests/bugs/stuck/sync-needs-a-master.py)). No form that waits can avoid that: a sync that gave up waiting and succeeded would be the background form again.
-So it lost on both counts, and the window is a limit.
+**With every master killed, the waiting form's `fsync` gave `EIO` after 25 s.** The other's returned at once. No form that waits can avoid that: a sync that gave up waiting and succeeded would be the background form again.
+So it lost on both counts, and release 0.7.0 kept the window. [That was a mistake](#syncs-that-wait): a cost is no reason to lose confirmed data.
 
 ## Wrong guesses
 
@@ -63,7 +63,45 @@ So it lost on both counts, and the window is a limit.
   Now a node that finds only dead members waits for every master in the view, for the 3 s that it already gave to serving ones. It cannot wait longer, since one master is promised to be enough. Members therefore check the marks of any master that comes later, and end then.
 - The simulator once refused a right disk. Its disk drops a fenced key's unflushed writes, which a device opened with `O_DSYNC` cannot. It now has a device's mode.
 
-## What could not be deleted
+## What release 0.7.0 could not delete
 
 The waiting form would have replaced the store's `provenance`. The notes do not: [`recent-copy-of-disk-believed`](bugs/recent-copy-of-disk-believed.md) puts back a copy that is inside their window. So it stays, and with it [two](bugs/moved-store-keeps-nodes-waiting.md) [faults](bugs/waiting-node-refuses-right-disk.md) of its own.
 The check of renewals stays too. It is what running nodes have, and it now supplies a device's marks.
+
+## Syncs that wait
+
+From level 17 a sync on the block store ends by having the store's position recorded elsewhere (`cluster::member::notaries`). The store's log is one line, so a note of a position covers every node's commits up to it.
+
+| Rule | Why |
+|---|---|
+| Only `fsync`, `msync`, `syncfs` and `O_DSYNC` wait, after their commit | A task has two syncs, and five commits. With no master, commits, closes and a stop go on |
+| A majority of the configured masters must note it. No more are asked, unless one is 100 ms late, which is then asked last | One bad or frozen master costs each node one wait |
+| A node has one round under way, and a master one write. A master that has noted a later position writes nothing | Notes batch under load, and there is at most one write for each batch of the log |
+| If too few can, the node raises the ledger's serial, and waits until the view has it | Every joiner checks that serial already. So one master and etcd are enough, with no new record |
+| Nobody joins on a run of the store in which no member has worked, until it has heard a majority | Any two majorities meet. The masters that count never change, so there is no handing over |
+| A joiner has the store account for each master's note | [Hearsay reaches back four runs](bugs/restarted-store-outruns-notes.md), and condemns no copy from before the last start |
+| A node asks for no note of a new run until it has heard those masters since | A note of an old copy would have the right disk refused |
+| A node gives each master that it connects to its last note | A master that was replaced has none |
+
+A sync whose last commit may be another node's, as on a hot file, first asks the store how far it has come. A `syncfs` on a mount that has changed nothing waits for nobody.
+
+### The options
+
+| Form | For a task | |
+|---|---|---|
+| Each commit waits (2d4345a9) | 88 packets became 123, and the median rose by 86% | Above |
+| Each commit that a sync needs waits, at a set of masters that the view names | 60 packets became 84, with 12 flushes, and the median doubled | Its commits were lost. Attacks found that a stop with no master dropped changes, that one bad disk stopped the farm, that a start needed the last master, and that new masters lacked the last note |
+| The store has each batch noted, beside its receipt | Not built | It would hide the note's time. But a batch that a sync needs cannot be told from one that none does, and a task has five commits to its two syncs. The store would need the view and the masters, and to tell nodes of notes apart from its replies, or no commit could go on without masters |
+| Each sync waits | FIGURES | Kept |
+
+### What it costs
+
+TABLE
+
+The note follows the commit, so each sync is longer by a round trip to a master and one flush of its disk. The notes were in memory here, and the peak was not run.
+With no master a sync fails after 25 s. With one of three it takes a write of the ledger and of etcd, and each such round is a new view. A start after a crash of everything takes two of three.
+
+### What is left
+
+[Devices and Ceph](bugs/device-goes-back-while-masters-away.md), and [members that outlive the store and most masters](bugs/lone-master-misses-old-copy.md). What was closed and never synced is still noted in the background.
+`provenance` stays for farms below level 17, and for `snapshot adopt`.
