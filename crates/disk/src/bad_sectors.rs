@@ -8,7 +8,7 @@ use std::cell::Cell;
 
 use bytes::{Bytes, BytesMut};
 
-use crate::{Disk, DiskError};
+use crate::{Disk, DiskError, OnRot};
 
 /// More than this in one read is taken for a failure of the disk.
 const MOST_BAD_BYTES: usize = 64 << 10;
@@ -74,12 +74,9 @@ pub async fn read_as_damaged(
     read_around(disk, offset, length, damage).await
 }
 
-/// Whether the disk works, but cannot read some of the range.
+/// Call after a read of the range has failed. Says whether the disk works, and still fails that one.
 pub async fn has_bad_sector(disk: &dyn Disk, offset: u64, length: usize) -> bool {
-    let is_found = Cell::new(false);
-    let note = async |_| {
-        is_found.set(true);
-        Ok(vec![DAMAGE; disk.sector_bytes()].into())
-    };
-    read_around(disk, offset, length, note).await.is_ok() && is_found.get()
+    let works = disk.read_sealed(offset, length).await.is_ok()
+        || disk.read_despite(0, disk.sector_bytes(), OnRot::Seek).await.is_ok();
+    works && matches!(disk.read(offset, length).await, Err(DiskError::Failed(_)))
 }

@@ -69,6 +69,8 @@ pub enum OnRot {
     Mark,
     /// Gives its bytes as they are. Only for a check or a repair, which trusts nothing.
     Salvage,
+    /// Fails too, and goes past the block store's caches, which could hide the rot.
+    Seek,
 }
 
 /// Two reads that bring the same stamp were of one part of the disk, which was not rolled back between them.

@@ -100,12 +100,15 @@ pub mod command_flag {
     // Ours, for reads.
     const MARK_ROT: u16 = 1 << 14;
     const SALVAGE: u16 = 1 << 15;
+    /// A store before 0.8.0 takes this for an ordinary read.
+    const SEEK_ROT: u16 = MARK_ROT | SALVAGE;
 
     pub fn for_rot(on_rot: OnRot) -> u16 {
         match on_rot {
             OnRot::Fail => 0,
             OnRot::Mark => MARK_ROT,
             OnRot::Salvage => SALVAGE,
+            OnRot::Seek => SEEK_ROT,
         }
     }
 
@@ -113,6 +116,7 @@ pub mod command_flag {
         match flags & (MARK_ROT | SALVAGE) {
             MARK_ROT => OnRot::Mark,
             SALVAGE => OnRot::Salvage,
+            SEEK_ROT => OnRot::Seek,
             _ => OnRot::Fail,
         }
     }

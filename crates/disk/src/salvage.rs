@@ -102,7 +102,7 @@ impl Disk for SalvagingDisk {
 
     fn read_despite(&self, offset: u64, length: usize, on_rot: OnRot) -> DiskFuture<Bytes> {
         match on_rot {
-            OnRot::Fail | OnRot::Mark => self.read(offset, length),
+            OnRot::Fail | OnRot::Mark | OnRot::Seek => self.read(offset, length),
             OnRot::Salvage if self.unreadable.is_none() => {
                 self.disk.read_despite(offset, length, on_rot)
             }

@@ -296,7 +296,10 @@ impl Incarnation {
                 member.leave().await;
                 continue;
             }
-            let may_pass = matches!(error, StartError::Failed(Error::Unavailable(_)));
+            let may_pass = matches!(
+                error,
+                StartError::Failed(Error::Unavailable(_) | Error::Unreadable { .. })
+            );
             if !may_pass && member.end_reason().is_none() {
                 member.leave().await;
                 return Err(error.into());

@@ -130,9 +130,15 @@ impl Export {
         length: usize,
         on_rot: OnRot,
     ) -> Result<Bytes, u32> {
+        let read = async {
+            match on_rot {
+                OnRot::Seek => self.volume.read_medium(offset, length).await,
+                _ => self.volume.read(gate.id, offset, length).await,
+            }
+        };
         let read = match &self.volatile {
-            Some(cache) => cache.read(gate.id, offset, length).await,
-            None => self.volume.read(gate.id, offset, length).await,
+            Some(cache) => cache.read(offset..offset + length as u64, read).await,
+            None => read.await,
         };
         // Checked last, so that a fenced node never sees what its successor wrote.
         gate.check()?;
@@ -142,7 +148,7 @@ impl Export {
         let Read { mut buffer, rotten } = read.map_err(error_code)?;
         for sector in rotten {
             match on_rot {
-                OnRot::Fail => return Err(nbd::error::IO),
+                OnRot::Fail | OnRot::Seek => return Err(nbd::error::IO),
                 OnRot::Mark => buffer[(sector - offset) as usize..][..SECTOR_BYTES].fill(DAMAGE),
                 OnRot::Salvage => {}
             }

@@ -17,7 +17,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 
-use super::buffer::ALIGNMENT;
+use super::buffer::{ALIGNMENT, Buffer};
 use super::error::{AtPath, StoreError};
 use super::reserve::MayBeLackOfSpace;
 #[cfg(test)]
@@ -82,6 +82,18 @@ pub fn open_direct(path: &Path) -> io::Result<File> {
         io::ErrorKind::InvalidInput => open(path, OFlags::DSYNC),
         _ => Err(error),
     })
+}
+
+/// Reads any range of a file from [`open_direct`]. Its dirty pages are first written.
+pub fn read_direct(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+    let skipped = offset as usize % ALIGNMENT;
+    let mut blocks = Buffer::new((skipped + buffer.len()).next_multiple_of(ALIGNMENT));
+    // The file may end within the last block. Otherwise a short read has met a fault.
+    if file.read_at(&mut blocks, offset - skipped as u64)? < skipped + buffer.len() {
+        return Err(Errno::IO.into());
+    }
+    buffer.copy_from_slice(&blocks[skipped..][..buffer.len()]);
+    Ok(())
 }
 
 /// Opens a file that is read at random, and refuses one that has been cut short. A crash while the

@@ -4,6 +4,7 @@
 //! write only itself, and random parts of unflushed writes do get through.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use rand::Rng;
@@ -36,11 +37,16 @@ impl VolatileCache {
         Self { volume, state: RwLock::default() }
     }
 
-    pub async fn read(&self, reader: u64, offset: u64, length: usize) -> io::Result<Read> {
+    /// Takes the volume's read of `range`, which must not have begun.
+    pub async fn read(
+        &self,
+        range: Range<u64>,
+        read: impl Future<Output = io::Result<Read>>,
+    ) -> io::Result<Read> {
         let state = self.state.read().await;
-        let mut read = self.volume.read(reader, offset, length).await?;
-        for extent in state.held.within(offset..offset + length as u64) {
-            extent.copy_into(offset, &mut read.buffer);
+        let mut read = read.await?;
+        for extent in state.held.within(range.clone()) {
+            extent.copy_into(range.start, &mut read.buffer);
             read.rotten.retain(|sector| !extent.range().contains(sector));
         }
         Ok(read)

@@ -207,9 +207,27 @@ impl Site<'_> {
     pub(super) async fn read_exactly(&self, offset: u64, length: u64) -> Attempt<Bytes> {
         // The next host's writes would not wait for the read.
         let _pass = self.enter()?;
-        let (inode, pages) = (self.inode(), pages_of(offset, length as usize));
-        let layout = self.inspect(View::Current, |at| locate(at, inode, pages.clone())).await?;
-        let storage = &self.hosts.node.storage;
-        Ok(storage.without_overwrites(storage.fetch(inode, layout, offset, length)).await?)
+        let (storage, inode) = (&self.hosts.node.storage, self.inode());
+        let read = async |offset, length| {
+            let pages = pages_of(offset, length as usize);
+            let layout = self.inspect(View::Current, |at| locate(at, inode, pages.clone())).await?;
+            Ok(storage.without_overwrites(storage.fetch(inode, layout, offset, length)).await?)
+        };
+        match read(offset, length).await {
+            Err(Setback::Failed(Error::DamagedData { .. })) => {}
+            outcome => return outcome,
+        }
+        // The disk fails a whole run for one bad sector, which a write may even have replaced in memory.
+        let (mut data, end) = (Vec::new(), offset.saturating_add(length));
+        for page in pages_of(offset, length as usize) {
+            let from = offset.max(page * PAGE_BYTES);
+            let wanted = end.min((page + 1) * PAGE_BYTES) - from;
+            let piece = read(from, wanted).await?;
+            data.extend_from_slice(&piece);
+            if (piece.len() as u64) < wanted {
+                break;
+            }
+        }
+        Ok(data.into())
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use glockworks_disk::DiskError;
+use glockworks_disk::{DiskError, OnRot};
 use glockworks_format::sums::Sum;
 
 use super::Site;
@@ -52,7 +52,7 @@ impl Site<'_> {
         let fills = may_fill && self.hosts.node.has_checksums();
         let layout = self.inspect(View::Current, |at| locate(at, inode, pages.clone())).await?;
         let unsummed_writes = storage.summing.unsummed_writes.get();
-        let read = match storage.without_overwrites(storage.read_runs(&layout)).await {
+        let read = match storage.without_overwrites(storage.read_runs(&layout, OnRot::Seek)).await {
             Err(DiskError::Failed(_)) => {
                 let bytes = layout.pages().map(|page| page.bytes());
                 return Ok(bytes.reduce(|first, last| first.start..last.end));

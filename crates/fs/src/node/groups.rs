@@ -239,7 +239,7 @@ impl Node {
         unreadable: &mut usize,
     ) -> Result<Option<T>> {
         let (disk, header) = (self.member.disk(), self.geometry.group_place(group).address);
-        if matches!(error, Error::Unavailable(_))
+        if matches!(error, Error::Unavailable(_) | Error::Unreadable { .. })
             && *unreadable < MOST_UNREADABLE
             && has_bad_sector(&*disk, header, BLOCK_BYTES as usize).await
         {

@@ -261,9 +261,7 @@ impl Node {
                     fetched.add(place)?;
                     self.load(place).await.or_else(|error| self.space.do_without(place, error))?;
                 }
-                Want::Edge { inode, block, needed } => {
-                    self.storage.load_edge(inode, block, needed).await?;
-                }
+                Want::Edge { inode, block } => self.storage.load_edge(inode, block).await?,
                 Want::LastOpen { inode, is_to_change } => {
                     Box::pin(self.storage.read_last_open(inode, is_to_change)).await;
                 }

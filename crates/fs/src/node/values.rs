@@ -7,9 +7,10 @@
 use bytes::Bytes;
 use glockworks_cluster::{Kind, Mode, Told};
 use glockworks_format::{BlockKind, Inode, Place};
+use glockworks_net::LEVEL_OF_0_8;
 
 use super::{Node, lock_of};
-use crate::interface::{InodeId, Result};
+use crate::interface::{Error, InodeId, Result};
 use crate::volume::attributes::is_directory;
 use crate::volume::opens::is_open_due;
 
@@ -25,7 +26,13 @@ impl Node {
         };
         let is_wanted = told.is_some() && copy.is_none();
         let is_alone = matches!(self.member.cached_mode(lock), Mode::Exclusive | Mode::Deferred);
-        self.storage.load(place, copy, is_alone).await?;
+        match self.storage.load(place, copy, is_alone).await {
+            // A node of an earlier release could not read this error in a host's answer.
+            Err(error @ Error::Unreadable { .. }) if self.member.view().level < LEVEL_OF_0_8 => {
+                return Err(Error::Unavailable(error.to_string()));
+            }
+            loaded => loaded?,
+        }
         if is_wanted && self.member.cached_mode(lock) == Mode::Shared {
             self.offer_value(inode);
         }

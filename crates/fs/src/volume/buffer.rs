@@ -11,7 +11,7 @@ use glockworks_disk::extents::{Content, Extent, ExtentMap};
 use glockworks_format::{BLOCK_BYTES, Run};
 
 use super::BLOCK;
-use super::edges::{Loaded, Loading, Sectors};
+use super::edges::{Loaded, Loading};
 use super::overwrites::Overwrites;
 use crate::interface::InodeId;
 
@@ -54,16 +54,15 @@ impl DataBuffer {
         (self.gathered.bytes() + self.sealed.bytes()) as usize
     }
 
-    /// Only its `needed` sectors are to be believed.
-    pub(super) fn get(&self, inode: InodeId, block: u64, needed: Sectors) -> Option<Bytes> {
+    pub(super) fn get(&self, inode: InodeId, block: u64) -> Option<Loaded> {
         let address = block * BLOCK_BYTES;
         let find =
             |generation: &ExtentMap| generation.within(address..address + BLOCK_BYTES).next();
         if let Some(unwritten) = find(&self.gathered).or_else(|| find(&self.sealed)) {
-            return Some(data_of(&unwritten));
+            return Some(Loaded::whole(data_of(&unwritten)));
         }
         match self.edge(inode, block)? {
-            Edge::Ready(loaded) => loaded.with(needed).cloned(),
+            Edge::Ready(loaded) => Some(loaded.clone()),
             Edge::Loading(_) => None,
         }
     }

@@ -304,13 +304,13 @@ impl Cache {
 
     /// Ends the gathering of one commit, and starts the next.
     ///
-    /// Until the record has `spare_bytes`, the first change that a replay may need of each block gives
-    /// all of it. That replay then needs no read of the block, which the disk might fail.
+    /// The first change that a replay may need of each block gives all of it. That replay then needs
+    /// no read of the block, which the disk might fail.
     pub(super) fn seal(
         &mut self,
         record: &mut RecordBuilder,
         placing: &BTreeSet<u64>,
-        spare_bytes: usize,
+        all_whole: bool,
     ) -> Vec<Sealed> {
         self.gathering += 1;
         self.gathered_bytes = 0;
@@ -324,7 +324,7 @@ impl Cache {
             seal(&mut image);
             block.current = image.freeze();
             let is_first = block.unplaced_since.is_none() || placing.contains(&address);
-            let is_whole = is_first && record.len() < spare_bytes;
+            let is_whole = is_first || all_whole;
             record.change(address, block.sealed.as_deref().filter(|_| !is_whole), &block.current);
             block.sealed = Some(block.current.clone());
             Sealed(address, block.sealed.clone())
@@ -493,7 +493,7 @@ mod tests {
         let image = |byte| Bytes::from(vec![byte; 512]);
         let commit = |cache: &mut Cache| {
             let (number, changes) =
-                (cache.gathering(), cache.seal(&mut RecordBuilder::new(), &BTreeSet::new(), 0));
+                (cache.gathering(), cache.seal(&mut RecordBuilder::new(), &BTreeSet::new(), false));
             cache.note_durable(number, changes);
         };
         [inode, leaf].into_iter().for_each(|place| cache.insert_clean(place, image(0)));

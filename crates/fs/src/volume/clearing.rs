@@ -10,7 +10,7 @@ use glockworks_format::extents::{self, Extent};
 use glockworks_format::inline;
 
 use super::attributes::touch;
-use super::contents::{page_contents, require_new_version, store_pages};
+use super::contents::{patched_page, require_new_version, store_pages};
 use super::file::regular_file;
 use super::shape::cut_out;
 use super::unwritten::{BLOCKS_PER_TRANSACTION, ZEROS};
@@ -36,13 +36,11 @@ impl Method {
 /// Zeroes `bytes`, which lie within one page, where they are.
 fn zero_part(change: &mut Transaction, inode: InodeId, bytes: Range<u64>) -> Step<()> {
     let (page, size) = (bytes.start / PAGE_BYTES, regular_file(change, inode)?.size.get());
-    let start = page * PAGE_BYTES;
-    let zeroed = (bytes.start - start) as usize..(bytes.end - start) as usize;
+    let zeros = ((bytes.start % PAGE_BYTES) as usize, &ZEROS[..(bytes.end - bytes.start) as usize]);
     if bytes.start < bytes.end.min(size)
-        && let Some(mut contents) = page_contents(change, inode, page, size, zeroed.clone())?
+        && let Some(contents) = patched_page(change, inode, (page, size), zeros)?
     {
         let tree = change.tree(inode);
-        contents[zeroed].fill(0);
         match if page == 0 { inline::read(change, tree)?.len() } else { 0 } {
             0 => store_pages(change, inode, page, vec![(contents.freeze(), true)])?,
             length => inline::write(change, tree, &contents[..length])?,

@@ -106,16 +106,18 @@ impl<'a> Committer<'a> {
             || cache.oldest_unplaced().is_some_and(|commit| commit < demand.place_before)
     }
 
-    /// The new header goes out beside the commit, so that moving the tail delays nobody.
-    async fn commit_and_move_tail(&mut self) -> Result<(), DiskError> {
+    /// No less than the next commit takes of the ring.
+    fn room_needed(&self) -> u64 {
         // A record also holds what it forgets, and its last sector's padding.
-        let mut needed =
+        let needed =
             self.storage.cache.borrow().gathered_bytes() as u64 + self.ring.capacity_bytes() / 8;
         // The copies of overwrites take no more than that again, and nor does their withdrawal.
-        if !self.storage.buffer.borrow().overwrites.is_empty() {
-            needed *= 2;
-        }
-        let longest = self.ring.record_bytes_max().max(needed);
+        if self.storage.buffer.borrow().overwrites.is_empty() { needed } else { 2 * needed }
+    }
+
+    /// The new header goes out beside the commit, so that moving the tail delays nobody.
+    async fn commit_and_move_tail(&mut self) -> Result<(), DiskError> {
+        let longest = self.ring.record_bytes_max().max(self.room_needed());
         let roomy = self.ring.free_bytes() >= longest;
         let Some((commit, mark)) = self.worthwhile_tail() else { return self.commit().await };
         let written = self.write_header(self.ring.header(mark));
@@ -137,11 +139,11 @@ impl<'a> Committer<'a> {
         let mut placing = self.background_placements();
         let forgetting = self.plan_settling(&mut placing, &mut record);
         let number = storage.cache.borrow().gathering();
-        // In a fuller ring, whole blocks would hasten placements, and each of those bring another.
-        let spare = (self.ring.capacity_bytes() / 16 * 3).saturating_sub(self.ring.used_bytes());
+        // To make room, everything would be put in place, and so leave the journal.
+        let all_whole = self.room_needed() > self.ring.free_bytes();
         let has_overwrites = !storage.buffer.borrow().overwrites.is_empty();
         let (carried, withdrawal) = self.plan_overwrites();
-        let changes = storage.cache.borrow_mut().seal(&mut record, &placing, spare as usize);
+        let changes = storage.cache.borrow_mut().seal(&mut record, &placing, all_whole);
         let is_stream = std::mem::take(&mut storage.buffer.borrow_mut().has_stream);
         let mut first = storage.buffer.borrow_mut().seal();
         storage.progress.raise();

@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 
 use super::attributes::{drop_privileges, may_be_running, require_mutable, touch};
 use super::clearing::require_zeros_up_to;
-use super::edges::Sectors;
 use super::file::{PAGE, bytes_within, check_growth, pages_of, regular_file};
 use super::growth::require_last_page;
 use super::shortage::Search;
@@ -26,38 +25,55 @@ pub(crate) const INLINE_BYTES_MAX: u64 = 256;
 /// The block store caches new files for their first readers, but that halves a stream's speed.
 const CACHED_BYTES_MAX: u64 = 64 << 20;
 
-/// A page as it reads now, zero-padded, or `None` if it is a hole. The caller must overwrite its
-/// `replaced` bytes, which may have rotted.
+/// A page as it reads now, zero-padded, with `new` at its byte `from`. `None` if it is a hole.
+///
+/// The result will get a good sum, so the old sum must vouch for every byte that is kept.
+pub(crate) fn patched_page(
+    reading: &mut Transaction,
+    inode: InodeId,
+    (page, size): (u64, u64),
+    (from, new): (usize, &[u8]),
+) -> Step<Option<BytesMut>> {
+    let (valid, to, tree) = (bytes_within(page, size), from + new.len(), reading.tree(inode));
+    let patch = |stored: &[u8]| {
+        let (mut contents, valid) = (BytesMut::zeroed(PAGE), valid.min(stored.len()));
+        contents[..valid].copy_from_slice(&stored[..valid]);
+        contents[from..to].copy_from_slice(new);
+        contents
+    };
+    match extents::map(reading, tree, page..page + 1)?.first() {
+        _ if valid == 0 => Ok(None),
+        Some(extent) if extent.unwritten => Ok(None),
+        Some(_) if from == 0 && to >= valid => Ok(Some(patch(&[]))),
+        Some(extent) => {
+            let stored = reading.edge(inode, extent.physical)?;
+            let sum = glockworks_format::sums::get(reading, tree, page..page + 1)?[0];
+            let contents = patch(&stored.page);
+            // A write that puts back just what was spoiled makes the old sum true again.
+            let is_vouched_for = stored.has(0..from.min(valid))
+                && stored.has(to..valid)
+                && (sum.admits(&stored.page[..valid]) || sum.admits(&contents[..valid]));
+            if !is_vouched_for {
+                return Err(Error::DamagedData { inode, offset: page * PAGE_BYTES }.into());
+            }
+            Ok(Some(contents))
+        }
+        None if page == 0 => {
+            let stored = inline::read(reading, tree)?;
+            Ok((!stored.is_empty()).then(|| patch(&stored)))
+        }
+        None => Ok(None),
+    }
+}
+
+/// As [`patched_page`], with no change.
 pub(crate) fn page_contents(
     reading: &mut Transaction,
     inode: InodeId,
     page: u64,
     size: u64,
-    replaced: Range<usize>,
 ) -> Step<Option<BytesMut>> {
-    let valid = bytes_within(page, size);
-    let tree = reading.tree(inode);
-    let kept =
-        Sectors::touching(0..replaced.start.min(valid)) | Sectors::touching(replaced.end..valid);
-    let stored = match extents::map(reading, tree, page..page + 1)?.first() {
-        _ if valid == 0 => return Ok(None),
-        Some(extent) if !extent.unwritten => {
-            let stored = reading.edge(inode, extent.physical, kept)?;
-            // Otherwise a write would give the block's damage a good sum. But if the disk itself has
-            // said which sectors are bad, those are being replaced, and the rest must be taken on trust.
-            if reading.edge(inode, extent.physical, Sectors::touching(0..valid)).is_ok() {
-                let sum = glockworks_format::sums::get(reading, tree, page..page + 1)?;
-                sums::check(inode, page, &stored[..valid], &sum)?;
-            }
-            stored
-        }
-        None if page == 0 => inline::read(reading, tree)?.into(),
-        _ => return Ok(None),
-    };
-    let mut contents = BytesMut::zeroed(PAGE);
-    let valid = valid.min(stored.len());
-    contents[..valid].copy_from_slice(&stored[..valid]);
-    Ok((valid > 0).then_some(contents))
+    patched_page(reading, inode, (page, size), (0, &[]))
 }
 
 /// Gives blocks to the holes among `pages`. Returns where all of them now lie, in order, and who
@@ -194,8 +210,9 @@ pub(crate) fn clear_tail(change: &mut Transaction, inode: InodeId, size: u64) ->
     if used > 0
         && let Some(extent) = extents::map(change, change.tree(inode), page..page + 1)?.first()
         && !extent.unwritten
-        && change.edge(inode, extent.physical, Sectors::ALL)?[used..].iter().any(|&byte| byte != 0)
-        && let Some(contents) = page_contents(change, inode, page, size, 0..0)?
+        && let stored = change.edge(inode, extent.physical)?
+        && (!stored.has(used..PAGE) || stored.page[used..].iter().any(|&byte| byte != 0))
+        && let Some(contents) = page_contents(change, inode, page, size)?
     {
         change.require_shrink_committed(inode)?;
         write_pages(change, inode, &[*extent], vec![(contents.freeze(), true)], Funding::Reserved)?;
@@ -306,15 +323,13 @@ fn write_blocks(
         }
         let to = end.min(start + PAGE_BYTES);
         let new = rest.split_to((to - from) as usize);
-        let keeps_some = from > start || to < size;
-        let replaced = (from - start) as usize..(to - start) as usize;
-        let old = if keeps_some {
-            page_contents(change, inode, page, size, replaced.clone())?
-        } else {
-            None
-        };
-        let mut merged = old.unwrap_or_else(|| BytesMut::zeroed(PAGE));
-        merged[replaced].copy_from_slice(&new);
+        let within = (from - start) as usize;
+        let merged =
+            patched_page(change, inode, (page, size), (within, &new))?.unwrap_or_else(|| {
+                let mut fresh = BytesMut::zeroed(PAGE);
+                fresh[within..][..new.len()].copy_from_slice(&new);
+                fresh
+            });
         contents.push((merged.freeze(), true));
     }
     store_pages(change, inode, pages.start, contents)

@@ -4,12 +4,12 @@ use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
 use futures::future::try_join_all;
-use glockworks_disk::DiskError;
+use glockworks_disk::bad_sectors::has_bad_sector;
+use glockworks_disk::{DiskError, OnRot};
 use glockworks_format::sums::{self, Sum};
 use glockworks_format::{FileType, Geometry, Inode, Run, extents, inline};
 use serde::{Deserialize, Serialize};
 
-use super::edges::Sectors;
 use super::sums::check;
 use super::{Step, Storage, Transaction};
 use crate::interface::{Error, InodeId, LARGEST_FILE, PAGE_BYTES, Result};
@@ -200,8 +200,22 @@ impl Storage {
         if offset.saturating_add(length).min(layout.size) <= offset {
             return Ok(Bytes::new());
         }
-        let read = self.read_runs(&layout).await?;
-        layout.assemble(inode, read, offset, length)
+        match self.read_runs(&layout, OnRot::Fail).await {
+            Err(failure @ DiskError::Failed(_)) => {
+                Err(Box::pin(self.blame(inode, &layout, failure)).await)
+            }
+            read => layout.assemble(inode, read?, offset, length),
+        }
+    }
+
+    /// Names the start of the first run that has a bad sector, unless the whole disk is failing.
+    async fn blame(&self, inode: InodeId, layout: &Layout, failure: DiskError) -> Error {
+        for &(page, block, length) in &layout.runs {
+            if has_bad_sector(&*self.disk, block * PAGE_BYTES, length as usize * PAGE).await {
+                return Error::DamagedData { inode, offset: page * PAGE_BYTES };
+            }
+        }
+        failure.into()
     }
 
     /// For a `read` by a layout that this node has just made. Its overwrites wait for the read, so a
@@ -215,7 +229,8 @@ impl Storage {
     pub(crate) fn edges_of(&self, inode: InodeId, layout: &Layout) -> Option<Vec<Bytes>> {
         let buffer = self.buffer.borrow();
         let whole = |run: Run| {
-            let blocks = (run.start..run.end()).map(|block| buffer.get(inode, block, Sectors::ALL));
+            let blocks = (run.start..run.end()).map(|block| buffer.get(inode, block));
+            let blocks = blocks.map(|it| it.filter(|it| it.has(0..PAGE)).map(|it| it.page));
             Some(blocks.collect::<Option<Vec<_>>>()?.concat().into())
         };
         layout.blocks().map(whole).collect()
@@ -225,8 +240,9 @@ impl Storage {
     pub(crate) async fn read_runs(
         &self,
         layout: &Layout,
+        on_rot: OnRot,
     ) -> std::result::Result<Vec<Bytes>, DiskError> {
-        try_join_all(layout.blocks().map(|run| self.read_data(run))).await
+        try_join_all(layout.blocks().map(|run| self.read_data(run, on_rot))).await
     }
 }
 

@@ -47,7 +47,8 @@ use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, OptionFuture, Shared, join};
 use glockworks_cluster::Deadline;
-use glockworks_disk::{Disk, DiskError};
+use glockworks_disk::bad_sectors::has_bad_sector;
+use glockworks_disk::{Disk, DiskError, OnRot};
 use glockworks_format::{
     BLOCK_BYTES, BlockKind, Damage, Features, Geometry, Inode, Place, Run, read_superblock,
 };
@@ -57,13 +58,13 @@ use self::buffer::DataBuffer;
 use self::cache::Cache;
 pub(crate) use self::commit::Committer;
 use self::commit::Demand;
-use self::edges::Sectors;
 use self::gathering::SectorReader;
 pub(crate) use self::patient::PatientDisk;
 use self::sums::Summing;
 pub(crate) use self::transaction::{Step, Stop, Transaction, Want};
 use crate::Settings;
 use crate::interface::{Error, InodeId, Result};
+use crate::setback::Setback;
 use crate::signal::{Queue, Signal};
 
 const BLOCK: usize = BLOCK_BYTES as usize;
@@ -211,7 +212,15 @@ impl Storage {
         let (mut cache, mut buffer) = (self.cache.borrow_mut(), self.buffer.borrow_mut());
         let mut transaction =
             Transaction::new(&self.geometry, view, &cache, &buffer, space, &self.summing);
-        let output = body(&mut transaction)?;
+        let output = match body(&mut transaction) {
+            // The disk may give the right bytes when it is next asked.
+            Err(stop @ Stop::Setback(Setback::Failed(Error::DamagedData { inode, .. }))) => {
+                drop(transaction);
+                buffer.drop_edges(inode);
+                return Err(stop);
+            }
+            outcome => outcome?,
+        };
         if transaction.has_only_read() {
             return Ok(output);
         }
@@ -426,8 +435,11 @@ impl Storage {
             self.quickest_load.update(|quickest| Some(quickest.unwrap_or(took).min(took)));
         }
         let outcome: Result<_> = async {
-            let block = loaded?;
-            let testimony = testimony.transpose()?.flatten();
+            let block = self.unless_unreadable(loaded, place).await?;
+            let testimony = match testimony.zip(self.geometry.witness_place(place)) {
+                Some((read, witness)) => self.unless_unreadable(read, witness).await?,
+                None => None,
+            };
             Ok((self.judge(&block, place, testimony.as_deref()).await?, block, testimony))
         }
         .await;
@@ -448,6 +460,24 @@ impl Storage {
         Ok(())
     }
 
+    /// Tells a bad sector, for which nobody may wait, from a disk that fails every read for a while.
+    async fn unless_unreadable<T>(
+        &self,
+        read: std::result::Result<T, DiskError>,
+        Place { address, kind, .. }: Place,
+    ) -> Result<T> {
+        let length = self.geometry.length_of(kind);
+        match read {
+            Err(DiskError::Failed(_))
+                if Box::pin(has_bad_sector(&*self.disk, address, length)).await =>
+            {
+                tracing::error!(address, "metadata cannot be read; mend or replace the disk");
+                Err(Error::Unreadable { address })
+            }
+            read => Ok(read?),
+        }
+    }
+
     /// The top node of a branch that has been cut off. Nothing changes it any more, so this needs
     /// no lock, and whatever is not in the cache is in place.
     pub(crate) async fn read_offcut(&self, place: Place) -> Result<Bytes> {
@@ -466,13 +496,8 @@ impl Storage {
     }
 
     /// As [`Self::load`], for a data block that a write covers only part of.
-    pub(crate) async fn load_edge(
-        &self,
-        inode: InodeId,
-        block: u64,
-        needed: Sectors,
-    ) -> Result<()> {
-        let start = || edges::load(Rc::clone(&self.disk), block * BLOCK_BYTES, needed);
+    pub(crate) async fn load_edge(&self, inode: InodeId, block: u64) -> Result<()> {
+        let start = || edges::load(Rc::clone(&self.disk), block * BLOCK_BYTES);
         let loading = self.buffer.borrow_mut().join_load(inode, block, start);
         let outcome = loading.clone().await;
         self.buffer.borrow_mut().end_load(inode, block, &loading, outcome.as_ref().ok());
@@ -499,11 +524,12 @@ impl Storage {
     fn read_data(
         &self,
         run: Run,
+        on_rot: OnRot,
     ) -> impl Future<Output = std::result::Result<Bytes, DiskError>> + use<> {
         let newer = self.buffer.borrow().within(run);
         let length = run.length as usize * BLOCK;
         let read = (newer.bytes() < length as u64)
-            .then(|| self.disk.read(run.start * BLOCK_BYTES, length));
+            .then(|| self.disk.read_despite(run.start * BLOCK_BYTES, length, on_rot));
         let ticket = self.data_reads.join();
         async move {
             let _reading = ticket;

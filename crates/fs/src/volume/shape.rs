@@ -39,7 +39,7 @@ fn shorten_last_sum(
     if kept > 0
         && size < old_size
         && sums::get(change, tree, page..page + 1)? != [Sum::NONE]
-        && let Some(contents) = page_contents(change, inode, page, old_size, kept..PAGE)?
+        && let Some(contents) = page_contents(change, inode, page, old_size)?
     {
         sums::put(change, tree, page, &[Sum::of(&contents[..kept])])?;
     }
@@ -84,7 +84,7 @@ pub(crate) fn allocate_ahead(
     let (size, tree) = (regular_file(change, inode)?.size.get(), change.tree(inode));
     if pages.start == 0
         && extents::floor(change, tree, 0)?.is_none()
-        && let Some(inline) = page_contents(change, inode, 0, size, 0..0)?
+        && let Some(inline) = page_contents(change, inode, 0, size)?
     {
         store_pages(change, inode, 0, vec![(inline.freeze(), true)])?;
     }

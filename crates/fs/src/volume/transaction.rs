@@ -20,7 +20,7 @@ use super::backing::Bill;
 use super::buffer::DataBuffer;
 use super::cache::Cache;
 use super::charges::{self, Measure};
-use super::edges::Sectors;
+use super::edges::Loaded;
 use super::opens::LastOpen;
 use super::overwrites::Overwrites;
 use super::shortage::Search;
@@ -36,7 +36,6 @@ pub(crate) enum Want {
     Edge {
         inode: InodeId,
         block: u64,
-        needed: Sectors,
     },
     /// That this file's witness be read, for its time of access.
     LastOpen {
@@ -324,17 +323,13 @@ impl<'a> Transaction<'a> {
             .try_for_each(|(inode, both)| charges::enter(self, both, self.refusable == Some(inode)))
     }
 
-    /// The contents of a data block that a write will cover only part of. Only its `needed` sectors
-    /// are to be believed.
-    pub(crate) fn edge(&self, inode: InodeId, block: u64, needed: Sectors) -> Step<Bytes> {
+    /// The contents of a data block that a write will cover only part of.
+    pub(super) fn edge(&self, inode: InodeId, block: u64) -> Step<Loaded> {
         let own = self.changes.data.iter().rfind(|write| write.blocks().contains(&block));
         let own =
             own.map(|it| it.pages.slice((block - it.block) as usize * BLOCK..).split_to(BLOCK));
-        own.or_else(|| self.buffer.get(inode, block, needed)).ok_or(Stop::Wants(Want::Edge {
-            inode,
-            block,
-            needed,
-        }))
+        let found = own.map(Loaded::whole).or_else(|| self.buffer.get(inode, block));
+        found.ok_or(Stop::Wants(Want::Edge { inode, block }))
     }
 
     /// Call before writing the block in which a file ends.

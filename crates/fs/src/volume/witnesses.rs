@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use glockworks_disk::DiskError;
 use glockworks_format::{BlockKind, Damage, Geometry, Inode, InodeWitness, Place};
 
 use super::{Bytes, Error, OptionFuture, Result, Storage};
@@ -16,10 +17,10 @@ impl Storage {
     pub(super) fn read_witness(
         &self,
         place: Place,
-    ) -> impl Future<Output = Result<Option<Bytes>>> + use<> {
+    ) -> impl Future<Output = std::result::Result<Option<Bytes>, DiskError>> + use<> {
         let read = |it: Place| Rc::clone(&self.sectors).read(it.address);
         let read = OptionFuture::from(self.geometry.witness_place(place).map(read));
-        async move { Ok(read.await.transpose()?) }
+        async move { read.await.transpose() }
     }
 
     /// The least version that the group's header at `place` can have.

@@ -92,6 +92,8 @@ pub struct LongWrite {
     pub call_end: Option<u64>,
     pub count: Option<u64>,
     pub kept: Option<Kept>,
+    /// Its last bytes, if they begin a damaged block that only the next piece can complete.
+    pub withheld: Bytes,
 }
 
 impl LongWrite {

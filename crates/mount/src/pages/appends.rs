@@ -302,7 +302,12 @@ impl<F: Operations> FileData<F> {
         Err(if is_certain(&intents) { Errno::EIO } else { Errno::EAGAIN }.into())
     }
 
-    async fn write_at(&self, inode: InodeId, at: WriteAt, write: &Write) -> Result<Placed, Error> {
+    pub(super) async fn write_at(
+        &self,
+        inode: InodeId,
+        at: WriteAt,
+        write: &Write,
+    ) -> Result<Placed, Error> {
         let offset =
             self.cx.filesystem.write(inode, at, write.data.clone(), write.drop_privileges).await?;
         Ok(Placed { offset, may_be_an_append: !matches!(at, WriteAt::Offset(_)) })

@@ -102,6 +102,7 @@ impl<F: Operations> FileData<F> {
                 Error::Unavailable(_)
                 | Error::NoSpace
                 | Error::Damaged(_)
+                | Error::Unreadable { .. }
                 | Error::DamagedData { .. },
             ) = changed
         {

@@ -9,14 +9,15 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use glockworks_fs::interface::{Operations, PAGE_BYTES};
+use bytes::Bytes;
+use glockworks_fs::interface::{Error, Operations, PAGE_BYTES, WriteAt};
 use glockworks_runtime::sleep;
 use nix::errno::Errno;
 
-use super::appends::Write;
+use super::appends::{Placed, Traces, Write};
 use super::file_data::FileData;
 use crate::admission::deadlines::in_time;
-use crate::callers::call::{Call, Outcome};
+use crate::callers::call::{Call, Failure, Outcome};
 use crate::handles::long_appends::{Keeper, Kept, LongWrite, SEGMENTS_IN_A_PIECE, WRITTEN};
 
 /// The program sets the pace between pieces. This is well short of what gets a node fenced.
@@ -46,7 +47,15 @@ impl<F: Operations> FileData<F> {
         {
             return Ok(previous.map(|it| (LongWrite { next, ..it }, Some(keeper))));
         }
-        let piece = LongWrite { thread, next, stay, call_end: None, count: None, kept: None };
+        let piece = LongWrite {
+            thread,
+            next,
+            stay,
+            call_end: None,
+            count: None,
+            kept: None,
+            withheld: Bytes::new(),
+        };
         // This piece needs no look if one at the next could tell whether the call has gone on.
         if length < FULL_PIECE_BYTES
             && self.gateway.callers.writers.shows_extents(thread) == Some(true)
@@ -55,7 +64,10 @@ impl<F: Operations> FileData<F> {
             let Some(previous) = &previous else { return Ok(Some((piece, None))) };
             let keeper = self.cx.filesystem.keep_file(inode).await?;
             if self.cx.filesystem.stay(inode) == previous.stay {
-                return Ok(Some((LongWrite { stay: previous.stay, ..piece }, Some(keeper))));
+                return Ok(Some((
+                    LongWrite { stay: previous.stay, withheld: previous.withheld.clone(), ..piece },
+                    Some(keeper),
+                )));
             }
         }
         Box::pin(self.admit_after_a_look(call, write, piece, previous)).await
@@ -82,11 +94,52 @@ impl<F: Operations> FileData<F> {
         }
         let keeper = self.cx.filesystem.keep_file(call.inode).await?;
         piece.stay = self.cx.filesystem.stay(call.inode);
-        if previous.is_some_and(|it| it.stay != piece.stay) {
+        if previous.as_ref().is_some_and(|it| it.stay != piece.stay) {
             return Err(Errno::EAGAIN.into());
         }
+        piece.withheld = previous.map(|it| it.withheld).unwrap_or_default();
         piece.kept = piece.call_end.map(|_| self.keep_for_a_while(keeper.clone()));
         Ok(Some((piece, Some(keeper))))
+    }
+
+    /// The kernel cuts a call where its buffer's pages end, which may be within a block. A damaged
+    /// block can only be replaced whole, so its two parts are written together.
+    pub(super) async fn place_piece(
+        &self,
+        call: &Call,
+        write: &Write,
+        piece: &mut LongWrite,
+        traces: &mut Traces,
+    ) -> Outcome<Placed> {
+        let (inode, offset, end) = (call.inode, write.offset, piece.next);
+        let write_part = async |offset, data| {
+            let part = Write { offset, data, ..*write };
+            Box::pin(self.write_at(inode, WriteAt::Offset(offset), &part)).await
+        };
+        let withheld = std::mem::take(&mut piece.withheld);
+        if !withheld.is_empty() {
+            let rest = &write.data[..write.data.len().min(PAGE_BYTES as usize - withheld.len())];
+            write_part(offset - withheld.len() as u64, [&withheld, rest].concat().into()).await?;
+        }
+        let failure = match self.place_write(call, write, true, traces).await {
+            Err(failure) => failure,
+            placed => return placed,
+        };
+        let block = end - end % PAGE_BYTES;
+        let block_end = (block + PAGE_BYTES).min(self.sizes.size_bounds(inode).floor);
+        let will_be_replaced = (offset..end).contains(&block)
+            && piece.call_end.is_some_and(|it| it > end && it >= block_end);
+        match failure {
+            Failure::Filesystem(Error::DamagedData { offset: at, .. })
+                if at == block && will_be_replaced =>
+            {
+                let cut = (block - offset) as usize;
+                write_part(offset, write.data.slice(..cut)).await?;
+                piece.withheld = Bytes::copy_from_slice(&write.data[cut..]);
+                Ok(Placed { offset, may_be_an_append: false })
+            }
+            failure => Err(failure),
+        }
     }
 
     /// Without it the call is still whole, though it is more often short.

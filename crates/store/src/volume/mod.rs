@@ -51,7 +51,7 @@ use self::manifest::Manifest;
 use self::pending::Pending;
 use self::regions::Regions;
 use self::ring::{Cursor, Record, Ring};
-use self::sectors::Sectors;
+use self::sectors::{Sectors, Source};
 pub use self::stripes::Route;
 use self::stripes::{STRIPE_BYTES, STRIPES_PREFIX, Stripes};
 use self::sums::Sums;
@@ -384,10 +384,28 @@ impl Volume {
             return Ok(Read { buffer, rotten: Vec::new() });
         }
         let direct = is_streaming(offset, &buffer) && !self.was_read_by_another(reader, offset);
-        let _turn = if direct { Some(self.direct_transfers.acquire().await) } else { None };
+        self.read_from(if direct { Source::Stream } else { Source::Cache }, offset, buffer).await
+    }
+
+    /// As a read after a reboot would find it. What the log has yet to move still comes from memory.
+    pub async fn read_medium(self: &Arc<Self>, offset: u64, length: usize) -> io::Result<Read> {
+        self.read_from(Source::Medium, offset, Buffer::new(length)).await
+    }
+
+    async fn read_from(
+        self: &Arc<Self>,
+        source: Source,
+        offset: u64,
+        mut buffer: Buffer,
+    ) -> io::Result<Read> {
+        let _turn = if source == Source::Cache {
+            None
+        } else {
+            Some(self.direct_transfers.acquire().await)
+        };
         let volume = Arc::clone(self);
         let read = move || {
-            let rotten = volume.sectors.read(&volume.pending, offset, &mut buffer, direct)?;
+            let rotten = volume.sectors.read(&volume.pending, offset, &mut buffer, source)?;
             Ok(Read { buffer, rotten })
         };
         blocking(read).await

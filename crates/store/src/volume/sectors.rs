@@ -36,6 +36,15 @@ const BAD_BLOCK_PATIENCE: Duration = Duration::from_secs(if cfg!(test) { 1 } els
 const QUIET_TIME: Duration = Duration::from_secs(10);
 const MOST_LINES_PER_QUIET_TIME: usize = 100;
 
+/// Which of the host's caches a read may use.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Source {
+    Cache,
+    /// Only that of the sums. The read is aligned.
+    Stream,
+    Medium,
+}
+
 pub struct Sectors {
     stripes: Stripes,
     sums: Sums,
@@ -152,12 +161,16 @@ impl Sectors {
         pending: &Pending,
         offset: u64,
         buffer: &mut [u8],
-        direct: bool,
+        source: Source,
     ) -> io::Result<Vec<u64>> {
         let mut rotten = Vec::new();
         for (offset, part) in parts(offset, buffer) {
             let fetch = |data: &mut [u8], sums: &mut [u8]| {
-                self.stripes.read(offset, data, direct)?;
+                if source == Source::Medium {
+                    self.stripes.read_medium(offset, data)?;
+                    return self.sums.read_medium(offset, sums);
+                }
+                self.stripes.read(offset, data, source == Source::Stream)?;
                 self.sums.read(offset, sums)
             };
             if !self.has_sums(offset, part.len())

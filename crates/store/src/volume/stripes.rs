@@ -140,6 +140,13 @@ impl Stripes {
         read.map_err(|error| host::placed(error, &backing.path, place.offset))
     }
 
+    pub fn read_medium(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let place = self.place(offset);
+        let Backing { path, direct, .. } = &self.files[place.file];
+        let read = host::read_direct(direct, place.offset, buffer);
+        read.map_err(|error| host::placed(error, path, place.offset))
+    }
+
     pub fn write_cached(&self, place: Place, data: &[u8], bad_block: BadBlock) -> io::Result<()> {
         let backing = &self.files[place.file];
         let write = || host::write(&backing.cached, place.offset, data);

@@ -37,6 +37,7 @@ pub struct Sums {
 struct Backing {
     path: PathBuf,
     file: File,
+    direct: File,
     is_dirty: AtomicBool,
 }
 
@@ -57,7 +58,8 @@ impl Sums {
     pub fn open(directory: &Path, manifest: &Manifest) -> Result<Self, StoreError> {
         let open = |(path, length): (PathBuf, u64)| {
             let file = host::open_sparse(&path, length)?;
-            Ok(Backing { path, file, is_dirty: AtomicBool::new(true) })
+            let direct = host::open_direct(&path).at(&path)?;
+            Ok(Backing { path, file, direct, is_dirty: AtomicBool::new(true) })
         };
         let files = shapes(directory, manifest).map(open).collect::<Result<_, StoreError>>()?;
         Ok(Self { salt: manifest.salt(), files, syncing: Mutex::new(()) })
@@ -101,11 +103,16 @@ impl Sums {
         )
     }
 
-    /// Fails, rather than waiting, unless they are in the page cache. Like the next two, it keeps
+    /// Fails, rather than waiting, unless they are in the page cache. Like the next three, it keeps
     /// within one stripe.
     pub fn try_read(&self, offset: u64, sums: &mut [u8]) -> bool {
         let (backing, at) = self.place(offset);
         host::try_read(&backing.file, at, sums)
+    }
+
+    pub fn read_medium(&self, offset: u64, sums: &mut [u8]) -> io::Result<()> {
+        let (Backing { path, direct, .. }, at) = self.place(offset);
+        host::read_direct(direct, at, sums).map_err(|error| host::placed(error, path, at))
     }
 
     pub fn read(&self, offset: u64, sums: &mut [u8]) -> io::Result<()> {

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use bytes::{Bytes, BytesMut};
 use futures::future::join;
 use glockworks_cluster::Mode;
+use glockworks_disk::OnRot;
 
 use super::Data;
 use crate::coherence::{InodeState, RecentPages};
@@ -95,13 +96,13 @@ impl Data {
         deferred.outbox.drain().await;
         let (offset, length) = (pages.start * PAGE_BYTES, (pages.end - pages.start) * PAGE_BYTES);
         let foreseen = foreseen.cut_to(&pages);
-        let early = self.node.storage.read_runs(&foreseen);
+        let early = self.node.storage.read_runs(&foreseen, OnRot::Fail);
         let (early, layout) = join(early, self.layout_of(state, pages.clone(), mode, true)).await;
-        let fetched = match layout? {
-            layout if layout.has_blocks_of(&foreseen) => {
-                layout.assemble(state.id, early?, offset, length)
+        let fetched = match (layout?, early) {
+            (layout, Ok(early)) if layout.has_blocks_of(&foreseen) => {
+                layout.assemble(state.id, early, offset, length)
             }
-            layout => self.node.storage.fetch(state.id, layout, offset, length).await,
+            (layout, _) => self.node.storage.fetch(state.id, layout, offset, length).await,
         };
         self.or_second_look(state, (offset, length), fetched).await
     }
@@ -131,9 +132,9 @@ impl Data {
             Some(data) => (pages.start, data),
             None => match Box::pin(self.fetch_around(&held, pages)).await {
                 // The fault may lie in a page that was not asked for.
-                Err(Setback::Failed(
-                    Error::Unavailable(_) | Error::Damaged(_) | Error::DamagedData { .. },
-                )) => {
+                Err(Setback::Failed(error))
+                    if error.is_damage() || matches!(error, Error::Unavailable(_)) =>
+                {
                     return Box::pin(self.read_afresh(&held, offset, length)).await;
                 }
                 fetched => fetched?,

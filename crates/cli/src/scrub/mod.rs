@@ -1,6 +1,9 @@
 //! `glockworks scrub`: has a node check files' data against their checksums, while the farm works.
 
+mod walk;
+
 use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -9,8 +12,9 @@ use anyhow::{Context, Result, ensure};
 use glockworks_fs::scrub::{self, Scrubbed};
 use indicatif::{BinaryBytes, ProgressBar};
 use rustix::io::Errno;
-use walkdir::WalkDir;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+use self::walk::{Found, Walk};
 use crate::inspect::NeedsAttention;
 use crate::inspect::locks::mount_points;
 use crate::{AlreadyReported, progress, wording};
@@ -47,57 +51,60 @@ struct Scrub {
 pub fn run(arguments: &Arguments) -> Result<()> {
     let mounts = mount_points()?;
     let mut used_bytes = Some(0);
+    // Each named path has a descriptor, and a shell's pattern can name thousands.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    let mut tops = Vec::new();
     for path in &arguments.paths {
-        let real =
-            path.canonicalize().with_context(|| format!("cannot find {}", path.display()))?;
-        let device = |path: &Path| rustix::fs::stat(path).map(|status| status.st_dev);
-        let is_on = |mount: &PathBuf| real.starts_with(mount) && device(mount) == device(&real);
+        let missing = || format!("cannot find {}", path.display());
+        // First, so that no unmount can come between the check and the walk.
+        let top = Found::named(path).with_context(missing)?;
+        let real = path.canonicalize().with_context(missing)?;
+        let has_it = |mount| rustix::fs::stat(mount).is_ok_and(|it| it.st_dev == top.id.device);
+        let is_on = |mount: &PathBuf| real.starts_with(mount) && has_it(mount.clone());
         ensure!(mounts.iter().any(is_on), "{} is not on a mount of Glockworks", path.display());
         // Only a whole volume's size is known without a walk.
         let usage = mounts.contains(&real).then(|| rustix::fs::statvfs(&real)).transpose()?;
         used_bytes = used_bytes
             .zip(usage)
             .map(|(sum, usage)| sum + (usage.f_blocks - usage.f_bfree) * usage.f_frsize);
+        tops.push(top);
     }
 
     let scrub = Scrub { bar: progress::bytes("Scrubbing", used_bytes), tally: Tally::default() };
-    let walk = |path| WalkDir::new(path).same_file_system(true);
-    let entries = Mutex::new(arguments.paths.iter().flat_map(walk));
-    let next = || entries.lock().expect("no thread panics").next();
-    std::thread::scope(|threads| {
-        for _ in 0..arguments.jobs {
-            threads.spawn(|| std::iter::from_fn(next).for_each(|entry| scrub.visit(entry)));
+    let walk = Mutex::new(Walk::new(tops));
+    let lock = || walk.lock().expect("no thread panics");
+    let work = || {
+        for next in std::iter::from_fn(|| lock().next()) {
+            match next {
+                Ok(file) if scrub.check_file(&file) => {}
+                Ok(file) => lock().note_lost(file.id, file.path),
+                Err((path, error)) => scrub.note_failure(&path, &error),
+            }
         }
-    });
+    };
+    while lock().begin_pass() {
+        std::thread::scope(|threads| (0..arguments.jobs).for_each(|_| drop(threads.spawn(work))));
+    }
+    for path in lock().elusive() {
+        scrub
+            .note_failure(&path, &io::Error::other("it keeps moving; scrub it when it is at rest"));
+    }
     scrub.bar.finish_and_clear();
     scrub.tally.conclude()
 }
 
 impl Scrub {
-    fn visit(&self, entry: walkdir::Result<walkdir::DirEntry>) {
-        match entry {
-            // Only a link that the operator has named is followed.
-            Ok(entry)
-                if entry.file_type().is_file() || entry.depth() == 0 && entry.path().is_file() =>
-            {
-                self.check_file(entry.path());
-            }
-            Ok(_) => {}
-            Err(error) => {
-                let path = error.path().map(Path::to_owned).unwrap_or_default();
-                self.note_failure(&path, &error.into_io_error().unwrap_or(Errno::LOOP.into()));
-            }
-        }
-    }
-
-    fn check_file(&self, path: &Path) {
+    /// Returns false if the file seems to have been deleted meanwhile.
+    fn check_file(&self, Found { path, handle, .. }: &Found) -> bool {
         let mut found = Scrubbed { next: Some(0), ..Scrubbed::default() };
         while let Some(offset) = found.next.take() {
-            match step(path, offset) {
+            match step(handle, offset) {
                 Ok(step) => {
                     self.bar.inc(step.sound_bytes + step.filled_bytes + step.unsummed_bytes);
                     found.add(step);
                 }
+                Err(error) if walk::is_gone(&error) => return false,
                 Err(error) => self.note_failure(path, &error),
             }
         }
@@ -111,12 +118,11 @@ impl Scrub {
             let places = found.damaged.iter().map(|it| format!("{}-{}", it.start, it.end - 1));
             self.say(&format!("damaged: {}: bytes {}", path.display(), wording::some_of(places)));
         }
+        true
     }
 
     fn note_failure(&self, path: &Path, error: &io::Error) {
         let reason = match Errno::from_io_error(error) {
-            // The farm has deleted it meanwhile.
-            Some(Errno::NOENT | Errno::STALE) => return,
             Some(Errno::NODATA | Errno::OPNOTSUPP) => {
                 "the upgrade is not finished; see `glockworks raise-level`".to_owned()
             }
@@ -132,7 +138,9 @@ impl Scrub {
     }
 }
 
-fn step(path: &Path, offset: u64) -> io::Result<Scrubbed> {
+fn step(file: &OwnedFd, offset: u64) -> io::Result<Scrubbed> {
+    // `fgetxattr` refuses a descriptor that has not opened its file.
+    let path = format!("/proc/self/fd/{}", file.as_raw_fd());
     let mut value = [0; Scrubbed::BYTES_MAX];
     let length = rustix::fs::getxattr(path, scrub::attribute_at(offset), &mut value)?;
     Scrubbed::decode(&value[..length])
