@@ -1702,3 +1702,8 @@ With [syncs that wait for the masters' notes](noting-the-disks-marks.md). No sec
 - `sync-needs-a-master` demanded that a sync succeeds with no master, which is [the loss](bugs/unnoted-disk-goes-back-far.md) itself. `sync-waits-for-a-master` demands that a `close` still commits then, that one master ends the sync's wait, and that nobody is fenced.
 - `held-writeback-may-wait` waited for its writeback by `msync`, which now needs a master. It waits by `close`, with the same limit.
 - `waiting-node-refuses-right-disk` had its node wait because the folder was a copy, which no longer makes it wait. It now waits because two masters are away.
+
+With [the fixes for damage](bugs/write-on-rot-fences-its-node.md). No second reader has checked these yet.
+
+- `rotten-sector-cannot-be-rewritten` demanded that new bytes over one rotten sector succeed, which is [how a changed neighbour got a good sum](bugs/mended-sector-blesses-its-neighbour.md). It now demands that a write and a punch which put back the old bytes succeed, that new bytes give `EIO`, and that a whole block of them succeeds.
+- `whole-rewrite-cannot-mend-damage` differs from the tester's script. It writes new bytes, and requires full counts and a clean scrub.

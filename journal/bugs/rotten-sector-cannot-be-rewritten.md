@@ -22,6 +22,8 @@ The block is cached with a note of what it lacks, so no other write can take the
 
 Reading with the store's flag that gives rotten bytes as they are would take one request, but does not say which sectors they are.
 
+Since 0.8.0, a block that has a sum takes such a write [only if the sum then fits](mended-sector-blesses-its-neighbour.md).
+
 Still open: [a write fails if it leaves another rotten sector in its block](rotten-neighbour-blocks-write.md).
 
 ## The cost

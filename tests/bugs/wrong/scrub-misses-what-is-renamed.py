@@ -26,7 +26,7 @@ def main() -> bool:
     # A full pipe holds it at its first find.
     report, output = os.pipe()
     os.write(output, b"\n" * fcntl.fcntl(output, fcntl.F_SETPIPE_SZ, 4096))
-    scrub = subprocess.Popen([BIN, "scrub", "--jobs", "1", M[0]], stdout=output)
+    scrub = subprocess.Popen([BIN, "scrub", "--jobs", "1", M[0] + "/show"], stdout=output)
     os.close(output), until(lambda: is_printing(scrub.pid))
     os.rename(f"{M[1]}/show/{last}/moves", f"{M[1]}/show/{finished}/moves")
     os.rename(M[1] + "/show", M[1] + "/renamed")

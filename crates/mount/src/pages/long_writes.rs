@@ -108,22 +108,25 @@ impl<F: Operations> FileData<F> {
         &self,
         call: &Call,
         write: &Write,
-        piece: &mut LongWrite,
+        admitted: &mut Admitted,
         traces: &mut Traces,
     ) -> Outcome<Placed> {
-        let (inode, offset, end) = (call.inode, write.offset, piece.next);
+        let (inode, offset, end) = (call.inode, write.offset, write.piece().bytes.end);
+        let mut piece = admitted.as_mut().map(|it| &mut it.0);
         let write_part = async |offset, data| {
             let part = Write { offset, data, ..*write };
             Box::pin(self.write_at(inode, WriteAt::Offset(offset), &part)).await
         };
-        let withheld = std::mem::take(&mut piece.withheld);
-        if !withheld.is_empty() {
+        if let Some(withheld) = piece.as_mut().map(|it| std::mem::take(&mut it.withheld))
+            && !withheld.is_empty()
+        {
             let rest = &write.data[..write.data.len().min(PAGE_BYTES as usize - withheld.len())];
             write_part(offset - withheld.len() as u64, [&withheld, rest].concat().into()).await?;
         }
-        let failure = match self.place_write(call, write, true, traces).await {
-            Err(failure) => failure,
-            placed => return placed,
+        let placed = self.place_write(call, write, piece.is_some(), traces).await;
+        let (failure, piece) = match (placed, piece) {
+            (Err(failure), Some(piece)) => (failure, piece),
+            (placed, _) => return placed,
         };
         let block = end - end % PAGE_BYTES;
         let block_end = (block + PAGE_BYTES).min(self.sizes.size_bounds(inode).floor);
