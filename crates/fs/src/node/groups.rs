@@ -103,7 +103,11 @@ impl Node {
                 if room == Room::Blocks {
                     shortage.note_failure(search, started);
                 }
-                return Err(Error::NoSpace.into());
+                // Other searches are for work that has its own ways round a full volume.
+                let is_for_a_call =
+                    search == Search::Always && matches!(room, Room::Blocks | Room::Inodes);
+                let damage = self.space.room_hidden_by.get().filter(|_| is_for_a_call);
+                return Err(damage.cloned().unwrap_or(Error::NoSpace).into());
             }
         }
     }
@@ -318,6 +322,7 @@ impl Node {
             // Without the map, only a blank header or another volume's shows that the group is new.
             let is_new = flaw.is_of_another_volume() || old.iter().all(|&byte| byte == 0);
             if let Some(damage) = damage.clone().filter(|_| !is_new) {
+                self.space.room_hidden_by.get_or_init(|| damage.clone());
                 return Err(damage);
             }
             let mut header = vec![0; BLOCK_BYTES as usize];

@@ -5,7 +5,7 @@
 //! [`reaper`] takes that to whichever groups it came from. So no call waits for another node's
 //! group, and no block is used again before its release is durable.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
@@ -61,6 +61,8 @@ pub(crate) struct Space {
     pub(crate) groups: RefCell<Vec<u32>>,
     /// Groups that are left alone, for fsck to mend.
     pub(crate) damaged_groups: RefCell<BTreeSet<u32>>,
+    /// Damage to the group map that has kept this node from a group, which may well be empty.
+    pub(crate) room_hidden_by: OnceCell<Error>,
     /// New groups whose headers are written, and that the map is yet to have.
     pub(crate) unmapped_groups: RefCell<BTreeSet<u32>>,
     /// Each long allocation has a share in it. While there is one, the node keeps more groups.
