@@ -37,7 +37,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Leases from the disk](leases-from-the-disk.md)
 - [No lock leaves a machine that has power](no-lock-leaves-a-machine-with-power.md)
 - [No lock moves without proof](no-lock-moves-without-proof.md): what a farm with no fence agent waits for, and why a lapse hides no ends
-- [Noting the disk's marks](noting-the-disks-marks.md): what masters keep on their own disks, and why no sync waits for it
+- [Noting the disk's marks](noting-the-disks-marks.md): what masters keep on their own disks, and why a sync on the block store waits for it
 - [Proof by a watchdog](proof-by-a-watchdog.md): how a silent machine's locks move with no power controller
 - [Running a cluster on one machine](running-a-cluster-on-one-machine.md)
 - [Shortening the stall](shortening-the-stall.md)
@@ -90,6 +90,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Keeping a large file's pages when its lock leaves](keeping-a-large-files-pages.md)
 - [Lending blocks to holes](lending-blocks-to-holes.md)
 - [Names in a hot directory: two journals, exactly once](names-in-a-hot-directory.md)
+- [Promising room to writable pages](promising-room.md)
 - [A rename in doubt](renames-in-doubt.md)
 - [Scans in stretches](scans-in-stretches.md)
 - [Searching a full volume](searching-a-full-volume.md)
@@ -97,6 +98,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Times of access](times-of-access.md)
 - [Transactions that never wait](transactions-that-never-wait.md)
 - [What a host's answer waits for](what-a-hosts-answer-waits-for.md): every answer waits for its commit, unless it opts out
+- [What `close` and appends confirm](what-close-and-appends-confirm.md)
 - [What the reaper cannot free](what-the-reaper-cannot-free.md)
 - [Writing into space that was set aside](writing-into-space-set-aside.md)
 
@@ -130,6 +132,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Telling readers of growth](telling-readers-of-growth.md)
 - [The kernel's own truncate](the-kernels-own-truncate.md)
 - [The supervisor](the-supervisor.md)
+- [No timeout for a reply that a change has overtaken](timeouts-of-overtaken-replies.md)
 - [Waiting for copies](waiting-for-copies.md)
 - [What a sync answers for](what-a-sync-answers-for.md)
 - [What FUSE leaves no way to do](what-fuse-leaves-no-way-to-do.md): and what only seemed so
@@ -140,6 +143,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [A certificate for a node](a-certificate-for-a-node.md): keeping a node's key out of etcd and the operator's chair, and revoking it
 - [A gateway's locks](a-gateways-locks.md): what release 0.6.0 made of an NFS or SMB server's record locks
 - [A hostile user](a-hostile-user.md)
+- [A server's errors](a-servers-errors.md): why a gateway's server is ended, and not told of a fault
 - [A short queue in the kernel](a-short-queue-in-the-kernel.md)
 - [An NFS or SMB server's changes](an-nfs-servers-changes.md): why each is committed before its reply, and how the node knows the server
 - [Attacking as an ordinary user](attacking-as-an-ordinary-user.md): a second attack, by somebody who wrote none of the code
@@ -280,25 +284,32 @@ They are in the order of the [known issues](../docs/known-issues.md).
 
 **Lost data**
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0](bugs/unseen-pin-loses-store.md)
-- [A recent copy that is written over the store's folder is believed](bugs/copy-over-the-folder-believed.md)
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
-- [A replica of the disk that lags by a moment is believed after a crash of everything](bugs/recent-replica-of-disk-believed.md)
-- [An old copy that has started five times is believed](bugs/restarted-store-outruns-notes.md)
+- [A device or Ceph's image goes back unseen after a crash of everything](bugs/device-goes-back-while-masters-away.md)
+- [A folder's rename publishes a lost write](bugs/folders-rename-publishes-lost-write.md)
+- [Nodes that outlive the store and most masters believe a copy that lacks another node's last sync](bugs/lone-master-misses-old-copy.md)
 - [An `msync` of a job's own pages hides another node's loss in them](bugs/shared-page-hides-loss.md)
-- [A disk goes back by more than the manual's 5 s](bugs/unnoted-disk-goes-back-far.md)
+- [A store that fills after the fault still loses stores](bugs/store-that-fills-later-loses-stores.md)
 
 **Two holders of one lock**
+- [A gateway's restart lets the farm in under an NFS lock](bugs/gateways-restart-lets-farm-under-nfs-lock.md)
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
 
 **Stale or wrong data**
+- [A crash can tear an asynchronous append](bugs/crash-tears-asynchronous-append.md)
+- [A rename on a node that is then fenced leaves other nodes the old path](bugs/cut-off-rename-leaves-old-path-for-good.md)
+- [A fenced node shows old access lists](bugs/failed-node-shows-old-list.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
 - [`FIONREAD` counts from an old size during another node's truncate](bugs/fionread-beside-truncate.md)
 - [`getcwd` gives `ENOENT`, and mounts beneath a directory are detached](bugs/getcwd-fails-beside-moves.md)
 - [`getcwd` can give an old path just after another node's rename](bugs/getcwd-lags-behind-rename.md)
 - [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
+- [NFS gives a moved folder's old parent](bugs/nfs-gives-a-moved-folders-old-parent.md)
+- [A listing by NFS marks every file as used](bugs/nfs-listing-marks-every-file-as-used.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
+- [SMB misses a frame that is being replaced](bugs/smb-misses-a-frame-that-is-being-replaced.md)
 
 **What one user can do to others**
 - [A starved program keeps real-time priority](bugs/loan-outlives-undertaker.md)
@@ -333,7 +344,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A call outlasts 30 s](bugs/long-queue-outlasts-deadline.md)
 - [Many nodes that mount on a full store can use up a small reserve](bugs/many-late-nodes-eat-reserve.md)
 - [Without `CAP_SYS_RESOURCE`, a node can stall when memory is short](bugs/memory-shortage-stalls-node.md)
-- [A store that was moved after a crash keeps nodes waiting](bugs/moved-store-keeps-nodes-waiting.md)
 - [An overloaded machine can collapse](bugs/nice-farm-collapses.md)
 - [Three races stalled on old kernels](bugs/old-kernels-stalled-races.md)
 - [A node with many open files grows past its memory budget](bugs/open-files-outgrow-memory-budget.md)
@@ -356,7 +366,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A spared node returns late on a device](bugs/spared-node-returns-late-on-device.md)
 - [A starved program holds up other nodes](bugs/starved-caller-holds-up-other-nodes.md)
 - [Where only an agent fences the disk, a mount that is stopped as it begins costs the power](bugs/stopped-mount-loses-power-on-device.md)
-- [Stores to a mapping under a snapshot stop their node's commits](bugs/stores-under-snapshot-stop-node.md)
 - [A thread's first call can outlast 30 s on a crowded machine](bugs/stranger-is-overtaken-in-a-crowd.md)
 - [Others get `EIO` while a node with one stuck recall is excused](bugs/stuck-holder-is-excused.md)
 - [Some tests fail now and then on a busy machine](bugs/suite-fails-now-and-then.md)
@@ -367,31 +376,29 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A writable mapping is dropped whole](bugs/writable-mapping-is-dropped-whole.md)
 
 **False errors**
-- [An append after `ENOSPC` waits 16 s, and gives `EIO`](bugs/append-after-enospc-waits.md)
 - [A store on a small btrfs refuses a write for a moment](bugs/btrfs-store-refuses-for-a-moment.md)
 - [A rename onto a directory gives `EINVAL` just after another node's move](bugs/cached-source-gives-einval.md)
 - [Both the old and the new owner are refused](bugs/chown-refuses-both-owners.md)
 - [One node's crash kills a locked file's mappers on healthy nodes](bugs/crash-kills-other-nodes-mappers.md)
 - [After a crash, a sync gives `EIO` though nothing was lost](bugs/crash-raises-false-alarm.md)
-- [A dead host leaves its advances with the file](bugs/dead-host-leaves-advances.md)
+- [A `chown` on a node that is then fenced is never announced](bugs/cut-off-chown-is-never-announced.md)
 - [A dead node's clean pages fail another node's sync](bugs/dead-mapper-fails-others-sync.md)
 - [An open file description's lock is misreported](bugs/description-lock-is-misreported.md)
 - [A healthy node's move once gave `EIO` after 2.7 s, beside a cut link](bugs/early-eio-beside-cut.md)
 - [A call gives `EIO` before its 25 s](bugs/early-eio-in-outage.md)
 - [A damaged group map, or an outage of reads, can give a false `ENOSPC`](bugs/false-enospc-beside-damage.md)
 - [With no fence agent, an append fails on a fenced node](bugs/fenced-node-fails-appends.md)
-- [The first append after an outage gives `EIO` if it loses a race](bugs/first-append-after-outage-fails.md)
 - [A lone mapper's first fault waits for the disk](bugs/first-fault-waits-for-disk.md)
 - [A full `/run` fails changes and locks](bugs/full-run-refuses-changes.md)
 - [A write gives `ENOSPC` though it has room](bugs/full-store-refuses-allocated-space.md)
 - [On a full volume, a small shared file cannot be read](bugs/full-volume-fails-small-read.md)
 - [Filling the volume gave other nodes `EIO` and `SIGBUS`](bugs/full-volume-gives-eio.md)
-- [A full volume turns advances into data](bugs/full-volume-keeps-advances.md)
 - [NFS-Ganesha keeps a file open for a second too long](bugs/ganesha-closes-a-second-late.md)
 - [After a crash, `fsync` fails for a hot file whose store another node has just synced](bugs/hot-file-fails-fsync.md)
 - [Calls in hot directories give `EIO` on a starved machine](bugs/hot-moves-on-starved-machine.md)
 - [An unused `O_RDWR` handle keeps a file from being cached on two nodes](bugs/idle-writer-empties-readers-caches.md)
 - [After a killed copy, a new NBD reader is refused](bugs/killed-copy-refuses-next-reader.md)
+- [A hot file whose nodes all die keeps its advances](bugs/last-holders-leave-advances.md)
 - [A loop of listings makes another node's `flock -n` fail](bugs/listers-refuse-free-lock.md)
 - [A lost lock kills processes that never worked under it](bugs/lost-lock-kills-bystanders.md)
 - [A user can have only 4,096 directories open](bugs/many-listings-are-refused.md)
@@ -401,7 +408,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A mount by NFS 4.2 is refused](bugs/nfs-4-2-is-refused.md)
 - [A listing by libnfs and NFS 4 fails if a name goes during it](bugs/nfs-4-listing-gives-estale.md)
 - [NFS refuses everybody a file whose mask gives less than others have](bugs/nfs-refuses-narrow-mask.md)
-- [The masters' notes refuse a store whose damaged log was given up on purpose](bugs/notes-refuse-skipped-log.md)
 - [Before Linux 6.18, a detached mount with only read-only users is still ended](bugs/old-kernels-end-read-only-detached-mount.md)
 - [A long cached write is cut short](bugs/old-kernels-long-write-is-cut.md)
 - [A missed page fails syncs, though it was not pinned](bugs/old-kernels-miss-fails-sync.md)
@@ -425,6 +431,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A 32-bit program's `mkdir` gives `ESTALE`](bugs/short-pointers-mkdir-gives-estale.md)
 - [A slot that rots while its node has it](bugs/slot-rots-under-its-node.md)
 - [Small loans still take room from writers](bugs/small-loans-refuse-write.md)
+- [SMB hides the farm's absolute links](bugs/smb-hides-the-farms-absolute-links.md)
 - [SQLite's WAL mode is refused to a second node](bugs/sqlite-wal-is-refused.md)
 - [A mapper was killed though its last store survived](bugs/surviving-stores-kill-mapper.md)
 - [`msync` gives `EIO` though nothing is lost](bugs/suspect-flood-fails-sync.md)
@@ -433,7 +440,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [The handle of a file that a crash undid can give `EIO` for `ESTALE`](bugs/undone-files-handle-gives-eio.md)
 - [The simulator has seen refusals that no order of calls explains](bugs/unexplained-refusals.md)
 - [A range of user numbers that a node does not know of can deny everybody record locks](bugs/unknown-user-numbers-deny-locks.md)
-- [A node that has waited on a copy calls the right disk an old copy](bugs/waiting-node-refuses-right-disk.md)
 - [A workstation's record lock excludes the farm's `flock`](bugs/workstations-record-lock-meets-flock.md)
 - [A zeroing gives `EBUSY` during another node's truncate](bugs/zeroing-beside-truncate-gives-ebusy.md)
 
@@ -442,11 +448,15 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node that was killed whole could not be started again](bugs/abandoned-mount-blocks-restart.md)
 - [A purge of an aborted mount counted as proof](bugs/abort-during-purge-counts-as-proof.md)
 - [Mappings show old data for good](bugs/aborted-connection-stale-mapping.md)
+- [An aborted mount counted as clean](bugs/aborted-mount-feeds-watchdog.md)
 - [A retired machine doubled the cost of syncs for good](bugs/absent-node-doubles-syncs.md)
 - [A machine that was added while the farm ran could not be fenced](bugs/added-machine-is-never-fenced.md)
 - [`snapshot adopt` took a volume from nodes that were waiting for their store](bugs/adopt-takes-live-volume.md)
+- [A cluster that adopts its disk back refuses it as old](bugs/adopted-back-disk-is-refused.md)
+- [By NFS, any user of a workstation can be anybody](bugs/any-workstation-user-is-anybody-by-nfs.md)
 - [A long append was torn after one that had ended early](bugs/append-after-a-fault-is-torn.md)
 - [A survivor's append gave `EIO` after another node's death](bugs/append-after-death-fails.md)
+- [An append after `ENOSPC` waited 16 s, and gave `EIO`](bugs/append-after-enospc-waits.md)
 - [An append gave `EIO` if a truncate's notice was late](bugs/append-beside-late-truncate-fails.md)
 - [The file position was wrong after an append](bugs/append-position-is-wrong.md): the file position was wrong after an append that followed another node's
 - [The audit blamed an `msync` that reported a death late](bugs/audit-blames-late-report.md): the audit's own mistake
@@ -454,6 +464,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Every second backup of the files to XFS has no access control lists](bugs/backup-drops-access-lists.md)
 - [A backup of the files misses renames among files of one size and time](bugs/backup-keeps-renamed-files-old-bytes.md)
 - [A backup of the files lacked quotas and immutable flags](bugs/backup-lacks-quotas-and-flags.md)
+- [A backup took the group's rights off sticky folders](bugs/backup-locks-group-out-of-sticky-folder.md)
 - [A bad sector in a free slot kept nodes from working](bugs/bad-free-slot-blocks-mounts.md)
 - [A restart uncovered the mount point](bugs/bare-mount-point.md)
 - [Mappings and `sendfile` show old data for seconds](bugs/big-cache-stale-mapping.md)
@@ -461,6 +472,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A blank record in the ledger skipped a replay](bugs/blank-ledger-skips-replay.md)
 - [A blank record in the ledger spared a machine the fence agent](bugs/blank-record-spares-fence-agent.md)
 - [A supervisor that could not read `/proc` missed its daemon's death](bugs/blind-supervisor-misses-death.md)
+- [libblkid's cache makes every NFS handle stale](bugs/blkids-cache-makes-nfs-handles-stale.md)
 - [A `chown` waited behind another node's blocked reads of memory](bugs/blocked-looks-hold-up-chown.md)
 - [One person could take all the threads that read callers' memory](bugs/blocked-looks-hold-up-locks.md)
 - [One user's blocked searches lost another's store to a pinned page](bugs/blocked-searches-lose-pinned-store.md)
@@ -484,6 +496,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Deleting small files makes no room under a Ceph pool's quota](bugs/ceph-quota-outlasts-deletion.md)
 - [After `rbd snap rollback`, nodes read old data until their next renewal](bugs/ceph-rollback-gives-old-data.md)
 - [A rollback of Ceph's image from a machine with a slow clock gave old data](bugs/ceph-slow-clock-hides-rollback.md)
+- [A server that release 0.6.0 once certified cannot be revoked](bugs/certified-anew-cannot-be-revoked.md)
 - [`certify --server` signs the stand-in for an unknown name](bugs/certify-signs-stand-in-address.md)
 - [A call gave `EIO` as the store came back from a pause of 12 s](bugs/chmod-in-outage-gives-eio.md)
 - [A `chown` that names neither owner nor group keeps the set-id bits](bugs/chown-of-nothing-keeps-set-id.md)
@@ -493,15 +506,20 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`umount` reported a loss after a node had written everything back and left](bugs/clean-end-fails-umount.md)
 - [A `close` after a fencing failed and kept its locks](bugs/close-after-fencing-keeps-locks.md)
 - [A lock outlived a close that queued behind other requests](bugs/close-behind-reads-keeps-lock.md)
+- [Appends were answered early by a host that had lost its disk](bugs/close-confirms-append-in-outage.md)
 - [A `close` that failed and kept its locks](bugs/close-that-fails-keeps-lock.md)
+- [A crash undid a truncate, a punch or a create that had been closed](bugs/closed-truncate-comes-back.md)
 - [Many closes of a mapped file got the node fenced](bugs/closes-of-mapped-file-fence-node.md)
 - [A program that closed a file during the look was taken for the holder of its lost lock](bugs/closing-reader-is-taken-for-holder.md)
 - [A user could swap the configuration, which names a command that root runs](bugs/configuration-under-users-folder.md)
 - [A `memcpy` between two mapped pages that other nodes store to never ended](bugs/copy-between-hot-pages-never-ends.md)
 - [A copy of the disk from the middle of a clean stop was believed](bugs/copy-from-clean-stop-believed.md)
+- [A recent copy that is written over the store's folder is believed](bugs/copy-over-the-folder-believed.md)
 - [A pin that no search could find lost its store after five seconds](bugs/counted-pin-loses-store.md)
+- [A crash undid opens that other nodes had recorded](bugs/crash-forgets-recorded-opens.md)
 - [After a crash, `fsync` succeeded for a file that had lost a store to a pinned page](bugs/crash-hides-late-store.md)
 - [After a crash, young files needed a search of their whole directory](bugs/crash-in-big-directory.md)
+- [A crash tore an append of 1 MiB](bugs/crash-tears-append-of-one-mib.md)
 - [`sendfile` and mappings missed a crashed host's last appends](bugs/crashed-host-leaves-old-end.md): `sendfile` and mappings missed a log's last appends after its host had crashed
 - [A program ran bytes whose writer had crashed before its commit](bugs/crashed-writer-changes-program.md)
 - [`O_CREAT` with `O_TRUNC` emptied a file and gave `EIO`](bugs/create-empties-and-fails.md)
@@ -517,6 +535,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One machine that could not be switched off stopped every node, with no setting against it](bugs/dead-controller-stops-farm.md)
 - [A dead descriptor, or an `O_PATH` one, was taken for a lost lock](bugs/dead-descriptor-is-taken-for-lost-lock.md)
 - [A foster without proof held up files that it had never opened](bugs/dead-foster-holds-up-files.md)
+- [A dead host left its advances with the file](bugs/dead-host-leaves-advances.md)
 - [A size that a dead host had told reached a later open](bugs/dead-hosts-size-reaches-later-open.md)
 - [`FIONREAD` gave zero or less on a node without a lease](bugs/dead-mount-gives-false-fionread.md)
 - [`FIONREAD` misses what other nodes have written since its own node died or was fenced](bugs/dead-mount-gives-old-fionread.md): as on ext4
@@ -584,6 +603,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`find -atime` picked files that had just been read](bugs/find-picks-files-just-read.md)
 - [`FIONREAD` counted from an old size](bugs/fionread-gives-old-size.md): `FIONREAD` counted from an old size after another node's truncate
 - [`FIONREAD` gave nothing for a log that was left open](bugs/fionread-of-idle-reader.md)
+- [The first append after an outage gave `EIO` if it lost a race](bugs/first-append-after-outage-fails.md)
 - [Five stale reads were once seen on Linux 6.1](bugs/five-stale-reads-on-6-1.md): in a trial's code, which no release had
 - [A lock that the close of an earlier file undid](bugs/flock-two-holders.md)
 - [A flood could silence a node's sentry](bugs/flood-silences-sentry.md)
@@ -616,10 +636,12 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A file is run and open for writing at once if a master is full, or the node that runs it is fenced](bugs/full-master-loses-etxtbsy.md)
 - [With `/run` full, a crash's losses are not reported, and a lock's holder lives on](bugs/full-run-hides-loss.md)
 - [Journals used up the store's reserve](bugs/full-store-journals-eat-reserve.md)
+- [A full volume turned advances into data](bugs/full-volume-keeps-advances.md)
 - [A semaphore or mutex in a mapped file wakes no waiter on another node](bugs/futex-stays-on-its-node.md)
 - [The manual's NFS-Ganesha let a barred user read](bugs/ganesha-ignores-lists.md)
 - [NFS-Ganesha lets in a user whom only a list's mask bars](bugs/ganesha-misreads-mask.md)
 - [NFS-Ganesha ignores a new mask on a file that it has open](bugs/ganesha-misreads-new-mask.md)
+- [A crash of a gateway's node fails NFS calls](bugs/gateways-crash-fails-nfs-calls.md)
 - [A healthy node was fenced while its write gathered busy pages](bugs/gathering-pages-fences-writer.md)
 - [`getcwd` gave a path of tildes](bugs/getcwd-gives-tildes.md)
 - [`getcwd` kept the path of a removed directory](bugs/getcwd-keeps-removed-path.md)
@@ -629,6 +651,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`grow` wipes live files if both superblocks have gone back and the group map is damaged](bugs/grow-still-wipes-live-groups.md)
 - [`grow` wiped live groups if both superblocks had gone back](bugs/grow-wipes-live-groups.md)
 - [A device that returns after a growth is taken for another](bugs/grown-device-is-never-reopened.md)
+- [A fenced mount goes on writing a folder that has been handed over](bugs/hand-over-misses-a-fenced-mount.md)
 - [A deleted file's handle fitted a new file once in 4 million uses of its sector](bugs/handle-names-another-file.md)
 - [A shutdown's `SIGHUP` kills a node that was mounted by hand](bugs/hangup-kills-node.md)
 - [After `umount -l`, or once etcd has lost its data, sound machines can be switched off](bugs/healthy-machine-loses-power.md)
@@ -642,6 +665,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A holder outlives its detached node](bugs/holder-outlives-detached-node.md)
 - [A holder that waited long for a fault elsewhere was fenced](bugs/holder-outwaits-its-excuses.md)
 - [A child with no descriptor of a lost lock goes on beside the next holder](bugs/holders-child-overwrites-next-holder.md)
+- [A refused hole took its neighbours' stores along](bugs/hole-takes-allocated-stores-along.md)
 - [Moves between hot directories still gave `EIO` on a busy machine](bugs/hot-hosts-swap-for-ever.md)
 - [A rename between hot directories gave `EIO` with no fault](bugs/hot-moves-give-eio.md)
 - [A hot file could be opened while it was being freed](bugs/hot-open-of-dying-inode.md)
@@ -654,6 +678,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A wait that had been interrupted gave another process `EDEADLK`](bugs/interrupted-wait-gives-edeadlk.md)
 - [A lock's holder in a `chroot` escaped by using a descriptor again during the look](bugs/jailed-holder-escapes-lost-lock.md)
 - [Jobs could start before the mount, and outlast it](bugs/jobs-start-before-mount.md)
+- [On Ceph, a node that mounts beside a snapshot writes into it](bugs/joining-node-overwrites-snapshot.md)
 - [A replay failed if a journal's records ran on for more than a lap](bugs/journal-under-old-header.md)
 - [A key with no member was never preempted](bugs/key-outlives-its-node.md)
 - [On a hard mount, a killed wait for a lock lasted until the disk was back](bugs/killed-lock-waiter-awaits-disk.md)
@@ -675,6 +700,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A new job was killed for a crash from before it began](bugs/late-locker-is-killed-for-old-crash.md)
 - [At level 15, a reader that opened during an append's commit missed it](bugs/late-reader-misses-append-at-level-15.md)
 - [A rename's late reply brought back the path of a removed directory](bugs/late-rename-revives-path.md)
+- [A late `stat` kept the time of change from before a `setxattr`](bugs/late-stat-keeps-time-from-before-setxattr.md)
 - [A store to a pinned page was mixed with a later write, byte by byte](bugs/late-store-mixes-with-write.md)
 - [A store to a pinned page undid a later change that had been synced](bugs/late-store-undoes-synced-change.md)
 - [Late threads overflowed the daemon's stack](bugs/late-threads-abort-daemon.md)
@@ -741,9 +767,12 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A mistyped fence agent passed in silence](bugs/mistyped-fence-agent-stops-farm.md)
 - [`mkdir` of a name that existed gave `ESTALE`](bugs/mkdir-gives-estale.md)
 - [An `mmap` that deadlocked with a write](bugs/mmap-beside-write-deadlocks.md)
+- [On Ceph, a mount that overlaps `grow` hangs](bugs/mount-beside-grow-hangs.md)
 - [A node mounted another farm's disk](bugs/mount-of-other-farms-disk.md)
 - [The mount unit's `CPUWeight` did not count](bugs/mount-units-weight-does-not-count.md)
+- [A store that was moved after a crash keeps nodes waiting](bugs/moved-store-keeps-nodes-waiting.md)
 - [A directory's file handle can give `ESTALE` while another node renames it](bugs/moving-directorys-handle-is-stale.md)
+- [`msync` confirmed a tile that had been thrown away](bugs/msync-confirms-tile-that-quota-refused.md)
 - [`mv` of a quota's top across a border ends the quota](bugs/mv-ends-a-quota.md)
 - [After a crash a neighbour's `fsync` took the one error, and the author's gave 0](bugs/neighbour-uses-up-crash-error.md)
 - [`up` never mounts again after its container is replaced](bugs/new-container-waits-for-proof.md)
@@ -763,10 +792,12 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An NFS client gets a lock back after another holder has had it](bugs/nfs-lock-returns-after-another-holder.md)
 - [A rename that a gateway has answered is undone if the gateway fails](bugs/nfs-rename-is-undone.md)
 - [A script that was saved by NFS gave `ETXTBSY` for minutes](bugs/nfs-upload-cannot-be-run.md)
+- [By NFS, workstations can write a folder that is no longer published](bugs/nfs-writes-folder-that-is-not-published.md)
 - [`nice rm` of a cached file got the node fenced](bugs/nice-rm-fences-node.md)
 - [With no fence agent, a failed machine can show old data](bugs/no-fence-agent.md)
 - [Some calls gave false errors on a kernel that shows no stacks](bugs/no-stacks-give-false-errors.md)
 - [Nodes on the servers' machines were fenced with no fault caused](bugs/nodes-beside-servers-are-fenced.md)
+- [The masters' notes refuse a store whose damaged log was given up on purpose](bugs/notes-refuse-skipped-log.md)
 - [A short pause while the disk's flushes stalled got a node fenced](bugs/notice-in-a-stall-fences-node.md)
 - [`format` waited for good on dm-multipath over NVMe](bugs/nvme-multipath-waits-for-good.md)
 - [A lock that outlived its close when a node was slow](bugs/ofd-lock-outlives-close.md)
@@ -792,9 +823,11 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [With Debian 12's own Samba, a rename replaces a file that the farm has just made](bugs/old-samba-replaces-new-file.md)
 - [Nodes took over a mebibyte more than a full store had room for](bugs/old-share-overfills-store.md)
 - [A dead node's locks never move if the fence agent fails on one other node](bugs/one-bad-agent-blocks-fencing.md)
+- [One IPv6 address among the clients shuts NFS for all](bugs/one-ipv6-client-shuts-nfs-for-all.md)
 - [One machine's reboot is taken for the farm's power cut](bugs/one-reboot-is-taken-for-power-cut.md)
 - [One slow write at the store got half of the nodes fenced](bugs/one-slow-write-fences-nodes.md)
 - [One name in `cluster.toml` that does not resolve stops every command and mount](bugs/one-unknown-name-stops-every-command.md)
+- [An open beside another node's truncate kept the old size](bugs/open-beside-truncate-keeps-old-size.md)
 - [An open for writing gave `EIO` while the masters were away](bugs/open-for-writing-needs-master.md)
 - [An open undoes the time of access that was set after it](bugs/open-undoes-restored-access-time.md)
 - [A job's `close` committed nothing if its worker had written the file](bugs/openers-close-commits-nothing.md)
@@ -803,6 +836,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A locked file's mapper died in an outage of the masters](bugs/outage-kills-locked-mapper.md)
 - [A hole that was mapped in an outage of the masters had no room](bugs/outage-leaves-hole-without-room.md)
 - [In an outage of over 25 s, a file handle gives `ESTALE` though its file has a name](bugs/outage-makes-handle-stale.md)
+- [The end of an outage showed zeros past the end of a log](bugs/outage-shows-zeros-past-the-end.md)
 - [The daemon guessed for callers that it could not see](bugs/outsiders-are-refused.md)
 - [A dead mount's locks move while a program reads it through an overlay](bugs/overlay-reader-is-not-seen.md)
 - [Through a container's overlay, a file whose mode was changed on that node gives `EACCES`](bugs/overlay-refuses-changed-file.md)
@@ -811,6 +845,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node whose flushes alone stalled was never fenced](bugs/own-flushes-stall.md)
 - [A daemon's own stall hid a long queue, and calls outlasted 30 s](bugs/own-stall-hides-long-queue.md)
 - [Any sleep in state D was taken for an old call](bugs/own-thread-taken-for-overdue-call.md)
+- [A file was freed though `O_PATH` held it](bugs/path-descriptor-loses-replaced-file.md)
 - [A directory's file handle can give `ESTALE` if its node pauses while another renames it](bugs/pause-makes-directorys-handle-stale.md)
 - [A direct read that ended while the daemon was paused lost its store in silence](bugs/paused-daemon-loses-pinned-store.md)
 - [A paused guest woke to show old names](bugs/paused-guest-shows-old-names.md)
@@ -821,6 +856,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A program that polled a lock file freed a daemon that had lost the lock](bugs/polled-lock-frees-daemon.md)
 - [A ring that also polls loses a pinned store](bugs/polling-ring-loses-pinned-store.md)
 - [An append's position counted a failed append](bugs/position-counts-failed-append.md)
+- [An append's position missed one that had failed but landed](bugs/position-misses-append-that-failed-but-landed.md)
 - [A lone append's position was wrong just after its log had turned hot](bugs/position-wrong-as-log-turns-hot.md)
 - [After a power cut, machines that are still booting can be switched off](bugs/power-cut-is-forgotten.md)
 - [A ring's read into private memory is refused](bugs/private-ring-read-is-refused.md)
@@ -840,6 +876,11 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A punch zeroes a store that follows an `mprotect`](bugs/punch-zeroes-store-after-mprotect.md)
 - [A punch zeroed a store that followed an `mremap`](bugs/punch-zeroes-store-after-mremap.md)
 - [A purge chooses symbolic links that are in use](bugs/purge-chooses-links-in-use.md)
+- [The purge deleted a file that had once been hot, and had just been read](bugs/purge-takes-file-that-was-hot.md)
+- [The purge deleted files that were read on a read-only or `noatime` mount, or through an overlay](bugs/purge-takes-files-read-quietly.md)
+- [The purge deleted files that had just been copied](bugs/purge-takes-fresh-copies.md)
+- [`--unused-for 1y6m` meant a year and six minutes](bugs/purge-takes-months-for-minutes.md)
+- [A quota dropped the stores of a job that ended well](bugs/quota-drops-mapped-frame.md)
 - [`quota get` leaves out what a silent node has synced](bugs/quota-get-misses-silent-node.md)
 - [`msync` gives `EIO` in races with no fault](bugs/races-fail-msync.md)
 - [Silent nodes kept dead masters in office](bugs/rack-loss-stops-farm.md)
@@ -856,17 +897,23 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A starved thread held up appends though it was in no read](bugs/reader-outside-a-read-holds-up-appends.md)
 - [A file's readers passed its host lock round for ever, and were fenced](bugs/readers-pass-host-lock-round.md)
 - [An old copy of the disk is believed](bugs/recent-copy-of-disk-believed.md)
+- [A replica of the disk that lags by a moment is believed after a crash of everything](bugs/recent-replica-of-disk-believed.md)
 - [A tool that reconnects across a whole mount makes a damaged copy](bugs/reconnecting-copy-is-damaged.md)
 - [A path that carried nothing got a healthy node fenced](bugs/recovering-path-fences-node.md)
 - [Ceph 18.2.0 to 18.2.4 could keep every node out](bugs/reef-score-stops-join.md)
+- [One `EDQUOT` failed the next append on every other node](bugs/refused-write-fails-other-nodes-append.md)
 - [A zeroing that is refused has still extended the file](bugs/refused-zeroing-grows-file.md)
 - [Growing a restored volume brought back the groups that it had abandoned](bugs/regrown-volume-revives-groups.md)
+- [A node that had rejoined kept old paths for a minute](bugs/rejoined-node-keeps-old-paths-for-a-minute.md)
 - [A second mount spared its machine the fence agent by joining again](bugs/rejoined-sibling-spares-agent.md)
 - [After a racing append, an unlock from the file's position can free the wrong bytes](bugs/relative-unlock-is-believed.md)
+- [A restart undid a remount, and an unmount](bugs/remount-during-a-restart-is-undone.md)
 - [After a read-only remount, `syncfs` and `umount` hid a loss](bugs/remount-hides-loss.md)
 - [A snapshot that is remounted `rw` takes writes, and loses them](bugs/remounted-snapshot-loses-writes.md)
 - [A removal that is resumed can gain root's rights](bugs/removal-gains-roots-rights.md)
+- [`remove` said that it could not remove a tree, and then destroyed it](bugs/remove-says-it-cannot-but-destroys.md)
 - [An NFSv3 handle of a replaced file never went stale](bugs/removed-files-handle-takes-writes.md)
+- [A rename gave `EIO`, seconds after the kernel had refused its thread's last](bugs/rename-after-refused-rename-gives-eio.md)
 - [A rename waited for a truncate that had landed](bugs/rename-beside-truncate-stalls.md)
 - [A rename gave `EINVAL` just after another node had moved a directory](bugs/rename-gives-einval.md)
 - [A rename that was judged by a directory which had moved](bugs/rename-onto-moved-directory-gives-eisdir.md)
@@ -885,18 +932,23 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`grow` brought back groups that a repair had given up after both superblocks had gone back](bugs/repaired-volume-revives-groups.md)
 - [Replay took a bad record header for the end of the journal](bugs/replay-stops-at-bad-header.md)
 - [A SAN's reservation ended when its holder was retired](bugs/reservation-ends-with-its-holder.md)
+- [A restart uncovered what mounts inside the volume had hidden](bugs/restart-drops-mounts-inside-the-volume.md)
 - [A second restart forgot a loss that nobody had been told of](bugs/restart-forgets-untold-loss.md)
 - [After a daemon's restart, only the process that took a lost lock is stopped](bugs/restart-spares-holders-helpers.md)
 - [A process that has just started accepts a revoked certificate](bugs/restarted-master-admits-revoked-node.md)
 - [A program that had lost its lock with its daemon spoiled the next holder's data](bugs/restarted-mount-forgets-lost-locks.md)
+- [An old copy that has started five times is believed](bugs/restarted-store-outruns-notes.md)
 - [The search for starved threads spent its rests in a busy loop](bugs/resting-reliever-spins.md)
 - [A name gave `ENOENT` after another node had put it back](bugs/restored-name-gives-enoent.md)
+- [A restored `certified.json` lets a revoked server back into etcd](bugs/restored-register-unrevokes-server.md)
+- [A resumed removal deleted what a group had barred its user from](bugs/resumed-removal-sheds-barring-group.md)
 - [A timed waiter that was suspended and resumed is not woken from another node](bugs/resumed-waiter-is-not-woken.md)
 - [A SAN device that goes and comes back is never opened again](bugs/returning-device-is-never-reopened.md)
 - [A rename is refused for two files that were never there together](bugs/returning-name-gives-eexist.md)
 - [A disk that had been put to another use was still taken for the volume](bugs/reused-disk-is-written-over.md)
 - [An `RWF_APPEND` write overwrote another node's append](bugs/reused-ring-entry-overwrites-append.md): an `RWF_APPEND` write overwrote another node's append if its `io_uring` entry was used again
 - [A revoked machine can still write a SAN or Ceph](bugs/revoked-node-keeps-disk.md)
+- [A machine that was asleep when it was revoked goes on reading a snapshot on Ceph](bugs/revoked-sleeper-keeps-ceph.md)
 - [Any reader could condemn the right disk](bugs/right-disk-condemned.md)
 - [A ring's append to a short file gives `EFBIG`](bugs/ring-append-gives-efbig.md)
 - [An `RWF_APPEND` write landed in a hole at an old end](bugs/ring-append-lands-in-hole.md)
@@ -927,6 +979,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Whoever can read or flood the sentry's datagrams can hasten or delay a fencing](bugs/sentry-secret-in-clear.md)
 - [A server's key cannot be revoked without stopping the farm](bugs/server-key-cannot-be-revoked.md)
 - [A node that must shed very many locks after a master's death is fenced](bugs/shedding-after-a-masters-death-fences-node.md)
+- [A long append landed more than its count, and its job wrote that again](bugs/short-append-lands-more-than-it-says.md)
 - [A call outlasted 30 s in a long queue of short waits](bugs/short-waits-make-long-queue.md)
 - [A signal at the end of a long wait for a lock gave `ENOLCK`](bugs/signal-at-grant-gives-enolck.md)
 - [Damage that a SAN did not report was believed](bugs/silent-damage-is-believed.md)
@@ -945,6 +998,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A slow search for readers sent a fencing round every node](bugs/slow-search-restarts-fencing.md)
 - [A small punch that wiped a later store](bugs/small-punch-wipes-later-store.md)
 - [A small write through an `io_uring` is taken for a piece of the one before](bugs/small-ring-write-is-refused.md)
+- [A workstation cannot read by SMB what the farm has locked](bugs/smb-cannot-read-what-the-farm-has-locked.md)
 - [A gateway's crash undoes a rename that SMB had answered](bugs/smb-change-is-undone.md)
 - [An SMB close deletes the farm's new frame](bugs/smb-close-deletes-new-frame.md)
 - [An SMB close deletes the farm's new frame, if that workstation has opened it too](bugs/smb-close-deletes-reopened-frame.md)
@@ -955,6 +1009,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Samba granted a far lock that the node had refused](bugs/smb-far-lock-is-not-held.md)
 - [An SMB flush of a lost write is never answered](bugs/smb-flush-is-never-answered.md)
 - [Symbolic links cannot be used by SMB](bugs/smb-links-are-refused.md)
+- [A listing by SMB leaves names out during a fault](bugs/smb-listing-leaves-names-out-in-a-fault.md)
 - [`F_GETLK` by SMB turns its caller's exclusive lock into a shared one](bugs/smb-lock-test-weakens-lock.md): as on ext4
 - [A name in another case is not found by SMB](bugs/smb-other-case-is-refused.md)
 - [After an SMB reconnection, a descriptor writes to another file](bugs/smb-reconnection-opens-other-file.md)
@@ -963,6 +1018,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A rename by SMB replaces what a link points to](bugs/smb-rename-follows-link.md)
 - [A rename by SMB is refused if the farm has just taken its new name](bugs/smb-rename-is-refused-beside-farm.md)
 - [A rename by SMB replaces a file that the farm has just made](bugs/smb-rename-replaces-new-file.md)
+- [A save by SMB empties a file that the farm has locked](bugs/smb-save-beside-farms-flock-empties-file.md)
 - [A save by SMB overwrites a name that differs in case](bugs/smb-save-overwrites-other-case.md)
 - [A second open by SMB gets the file that the farm has replaced](bugs/smb-second-open-gets-old-file.md): as on ext4
 - [SMB gives an open file's old time](bugs/smb-shows-old-time.md)
@@ -1002,6 +1058,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [The block store served rot](bugs/store-serves-rot.md)
 - [A store under a write lease failed the next sync](bugs/store-under-lease-fails-sync.md)
 - [A healthy node lost unsynced stores to a mapping](bugs/stores-lost-while-masters-away.md)
+- [Stores to a mapping under a snapshot stopped their node's commits](bugs/stores-under-snapshot-stop-node.md)
 - [A rename gave `ESTALE` beside a starved thread's old lookup](bugs/straggler-fails-second-pass.md)
 - [Any user can take the set-id bits off another's file](bugs/stranger-clears-set-id.md)
 - [A stranger with many addresses could displace a member's handshake](bugs/stranger-displaces-handshake.md)
@@ -1027,6 +1084,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`fsync` gave 0 though another node's crash had lost a change to that file](bugs/sync-hides-other-nodes-loss.md)
 - [`fsync` did not cover what another node had changed](bugs/sync-misses-other-nodes-changes.md)
 - [Synced appends to a shared log did not share commits](bugs/synced-appends-commit-one-by-one.md)
+- [A late lookup lent its timeout to a renamed entry, and a synced save went into a deleted file](bugs/synced-save-goes-into-deleted-file.md)
 - [A mapper whose stores were safe was killed for a lost `touch`](bugs/synced-stores-kill-mapper.md)
 - [A `syncfs` failed once the mount point had gone](bugs/syncfs-after-lazy-umount-fails.md)
 - [`sync` and `syncfs` confirmed nothing before Linux 6.18, or without loop devices](bugs/syncfs-without-loop-device.md)
@@ -1039,6 +1097,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A truncate that kept what was set aside](bugs/truncate-keeps-preallocation.md)
 - [A sync missed a lost append if its node and the log's host died together](bugs/two-deaths-hide-lost-append.md)
 - [`syncfs` and `umount` succeeded after a crashed node had lost files](bugs/umount-hides-crash.md)
+- [After an interrupted `mount`, `umount` hid a loss](bugs/umount-hides-loss-after-interrupted-mount.md)
 - [`umount` succeeded after changes had been lost](bugs/umount-hides-lost-changes.md)
 - [`umount` of a dead mount succeeded, though the crash had lost files](bugs/umount-of-dead-mount-hides-crash.md)
 - [With the store away, `umount` took longer than 80 s](bugs/umount-outlasts-its-limit.md)
@@ -1058,10 +1117,12 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An unlock after an append and a relative seek freed the wrong bytes](bugs/unlock-after-relative-seek-frees-wrong-bytes.md)
 - [An unlock that a fencing cut short did not give the lock up](bugs/unlock-at-fencing-stays-lost.md)
 - [One path without the volume kept a node out](bugs/unmapped-path-stops-join.md)
+- [An unmapped tile lost its room before it was written](bugs/unmapped-tile-loses-its-room.md)
 - [An unmount left a few blocks waiting to be freed](bugs/unmount-leaves-blocks-pending.md)
 - [After an unmount while etcd is away, `rmdir` and `chown` give `EIO` on other nodes](bugs/unmount-without-etcd-fails-rmdir.md)
 - [A reader's unmount while etcd is away freezes a shared log](bugs/unmount-without-etcd-freezes-log.md)
 - [A machine is switched off after a clean unmount](bugs/unmounted-machine-loses-power.md)
+- [A disk goes back by more than the manual's 5 s](bugs/unnoted-disk-goes-back-far.md)
 - [A program whose file was out of reach runs new bytes before it is killed](bugs/unreachable-program-runs-new-bytes.md)
 - [A block that the disk cannot read stopped `fsck` and `grow` with no advice](bugs/unreadable-block-stops-repair.md)
 - [With one unreadable group header, a full volume stalled a mapped file](bugs/unreadable-header-stalls-full-volume.md)
@@ -1083,9 +1144,11 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A freed inode was written over the new file that had its sector](bugs/vacant-slot-replays-freed-inode.md)
 - [A waiter could drop the state of an inode that had been locked since](bugs/waiter-drops-newer-state.md)
 - [Waiting for pinned pages let a user stall a node, and got healthy nodes fenced](bugs/waiting-for-pins-stalls-a-node.md)
+- [A node that has waited on a copy calls the right disk an old copy](bugs/waiting-node-refuses-right-disk.md)
 - [A node that woke during a repair stopped that repair](bugs/waking-node-stops-repair.md)
 - [SQLite's WAL mode lets a second node in beside a reader who cannot write, and a crash then loses commits](bugs/wal-viewer-lets-second-node-in.md)
 - [A walk found a name that another node had renamed, beside a starved thread](bugs/walk-passes-late-guard.md)
+- [A watchdog that would reset nothing counted as proof](bugs/watchdog-that-cannot-reset-is-proof.md)
 - [A file that only a watch kept in the kernel missed its new owner and list](bugs/watched-file-keeps-old-owner.md)
 - [A fenced node's write could land, and a failed agent was ignored](bugs/weak-reservations-late-write.md)
 - [A new inode that the disk wiped could look deleted](bugs/wiped-young-inode-looks-deleted.md)
