@@ -2,7 +2,7 @@
 status = "open"
 class = "hangs"
 issue = "**After a crash of everything, a node never mounts if the only masters that are back were already down before it.** Start one of the other masters."
-no_test_yet = "A throwaway script showed it, with one node. A test needs only the steps in its file, and a wait of over 30 s."
+scripts = ["lone-master-never-ends-bridge"]
 +++
 
 # A node gives up its start before it has waited out a bridge

@@ -1,0 +1,33 @@
++++
+status = "open"
+class = "wrong-data"
+issue = "**Access lists take a tree past its quota**, since no quota refuses `setfacl`."
+scripts = ["access-lists-pass-quota"]
++++
+
+# Access lists take a tree past its quota
+
+## How it shows
+
+A model, as a tester of 0.7.0, found it.
+
+`setfacl` is never refused by a quota, so a user takes a full tree as far past its limit as she has files.
+
+A tree is at its limit of 1 MiB. A user makes small files, which are free, and gives each an access control list. Each list takes blocks, which are counted.
+None is refused, and the tree ends at nearly five times its limit. A list of ten entries is enough to take a block, beside 200 bytes of data.
+The same bytes as a `user.` attribute give EDQUOT.
+
+Right: "a large `setxattr`" gives EDQUOT (docs/quotas.md). Lists are not among the things by which a quota may be exceeded.
+Promises: P370, P371. It takes plain use, at a quota's limit.
+
+## The cause
+
+`change_list` (crates/fs/src/calls/access_lists.rs) does not call `answer_to_quotas`, as `change_extended_attribute` does.
+
+## What was tried
+
+Nothing yet.
+
+## The test
+
+[`access-lists-pass-quota`](../../tests/bugs/wrong/access-lists-pass-quota.py) is expected to fail.

@@ -1,0 +1,31 @@
++++
+status = "open"
+class = "false-errors"
+issue = "**`remove --status` and `--resume` fail on a gateway or a read-only mount**. Run them on another node."
+scripts = ["removals-cannot-be-listed-read-only"]
++++
+
+# `remove --status` and `--resume` fail on a gateway or a read-only mount
+
+## How it shows
+
+A model, as a tester of 0.7.0, found it.
+
+The farm has a removal that is not finished. On a gateway's machine, or on a node that is mounted `ro`, `glockworks remove --status` fails with "cannot read the list of removals: Read-only file system".
+So does `--resume`, which the package's timer runs on every machine, so that unit fails there every few minutes.
+
+Right: `--status` lists the removal and exits with 3, and `--resume` passes over a mount through which it cannot work (P415, P476).
+
+It takes plain use.
+
+## The cause
+
+Crates/cli/src/remove/records.rs opens each record with `O_RDWR`, even to look at it.
+
+## What was tried
+
+Nothing yet.
+
+## The test
+
+[`removals-cannot-be-listed-read-only`](../../tests/bugs/answers/removals-cannot-be-listed-read-only.py) is expected to fail.

@@ -1,0 +1,30 @@
++++
+status = "open"
+class = "users"
+issue = "**Any user can keep `snapshot serve` from starting again**, by a `flock` on its folder."
+scripts = ["user-keeps-snapshots-from-being-served"]
++++
+
+# Any user can keep `snapshot serve` from starting again
+
+## How it shows
+
+A model, as a tester of 0.7.0, found it.
+
+Any user can keep `snapshot serve` from starting again on a machine, for as long as they like, by a `flock` on its folder of mounts.
+
+They wait for that lock, and get it when the service is restarted, as by an upgrade. Each later start says that the folder "is being served already", and nobody there can reach a snapshot.
+Right: `snapshot serve` shows each scheduled snapshot to every user of its machine (P419), and a user can do only what file permissions allow (docs/security.md).
+It takes an ordinary user, and a restart. With CONTROL=1 the user takes no lock.
+
+## The cause
+
+`take_over` in cli/src/snapshot/serve.rs uses that folder, which all can read, as its own lock.
+
+## What was tried
+
+Nothing yet.
+
+## The test
+
+[`user-keeps-snapshots-from-being-served`](../../tests/bugs/users/user-keeps-snapshots-from-being-served.py) is expected to fail.
