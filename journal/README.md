@@ -296,6 +296,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
 
 **Stale or wrong data**
+- [Access lists take a tree past its quota](bugs/access-lists-pass-quota.md)
 - [A crash can tear an asynchronous append](bugs/crash-tears-asynchronous-append.md)
 - [A rename on a node that is then fenced leaves other nodes the old path](bugs/cut-off-rename-leaves-old-path-for-good.md)
 - [A fenced node shows old access lists](bugs/failed-node-shows-old-list.md)
@@ -305,10 +306,15 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`getcwd` can give an old path just after another node's rename](bugs/getcwd-lags-behind-rename.md)
 - [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
+- [A later quota takes a tree's linked files out of its count](bugs/later-quota-takes-linked-files.md)
+- [An `O_TMPFILE` that is named as a quota's first count ends is never counted](bugs/link-at-end-of-count-escapes-quota.md)
+- [A file leaves its quota if it is linked into a tree that is being counted](bugs/link-into-counted-tree-leaves-its-quota.md)
 - [NFS gives a moved folder's old parent](bugs/nfs-gives-a-moved-folders-old-parent.md)
 - [A listing by NFS marks every file as used](bugs/nfs-listing-marks-every-file-as-used.md)
+- [A deleted file that is open when a quota is first set never counts](bugs/quota-misses-nameless-files.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
+- [A node whose clock is behind hides its edits from `make`](bugs/slow-clock-hides-edit-from-make.md)
 - [SMB misses a frame that is being replaced](bugs/smb-misses-a-frame-that-is-being-replaced.md)
 
 **What one user can do to others**
@@ -322,8 +328,11 @@ They are in the order of the [known issues](../docs/known-issues.md).
 
 **Hangs, crashes and healthy nodes that are fenced**
 - [A node stops if its supervisor dies while it has no lease](bugs/busy-supervisor-is-not-replaced.md)
+- [On Ceph, a node that loses the storage's network for 4 s is fenced](bugs/ceph-node-is-fenced-after-a-blip.md)
+- [On Ceph, a healthy node can be fenced after an outage of the whole network](bugs/ceph-outage-fences-healthy-node.md)
 - [A saturated farm of 96 nodes went on giving `EIO` after a fault had ended](bugs/crowded-farm-stays-jammed.md)
 - [Tiles that are painted at once fight for pages](bugs/crowded-tiles-fight-for-pages.md)
+- [Appends to a log give `EIO` while a dead appender waits for its proof](bugs/dead-appender-stops-log.md)
 - [Calls give `EIO`](bugs/dead-master-stays-without-etcd.md)
 - [etcd cannot use an address that moves with its role](bugs/etcd-refuses-second-address.md)
 - [A node can stand still, and be fenced](bugs/event-loop-waits-for-starved-program.md)
@@ -331,6 +340,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One failure has cost other nodes 16.4 s, and 22.5 s on a SAN](bugs/failure-costs-over-ten-seconds.md)
 - [The farm waits for a machine that it has switched off](bugs/farm-waits-for-machine-that-is-off.md)
 - [A machine on Linux 6.1 once hung after its mounts were forced off](bugs/guest-does-not-end.md)
+- [`umount` of a hard mount waits for as long as the disk is away](bugs/hard-umount-never-ends.md)
 - [A hung daemon delays its supervisor's proof](bugs/hung-daemon-delays-proof.md)
 - [Directories that the kernel will not drop take a node past its memory budget](bugs/kept-directories-outgrow-memory-budget.md)
 - [Programs cannot be killed](bugs/killed-node-leaves-unkillable-programs.md)
@@ -338,14 +348,17 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A large `fallocate` outlasts 30 s, and holds up its node's writes to the file](bugs/large-fallocate-outlasts-deadline.md)
 - [A late backup of etcd gets every node fenced, and the disk refused](bugs/late-etcd-backup-stops-farm.md)
 - [A node that unmounts during a replay is fenced](bugs/leaving-fencer-is-fenced.md)
+- [Hundreds of jobs that remove folders from one directory jam, and get `EIO`](bugs/listed-folders-jam-rmdir.md)
 - [With no fence agent, a dead machine's locks wait for an operator](bugs/locks-wait-for-operator.md)
 - [A node gives up its start before it has waited out a bridge](bugs/lone-master-never-ends-bridge.md)
 - [A page that stays locked for a minute gets its node fenced](bugs/long-locked-page-fences-node.md)
+- [Every node is fenced after an outage of the disk in which the view has changed 256 times](bugs/long-outage-begins-an-era.md)
 - [A call outlasts 30 s](bugs/long-queue-outlasts-deadline.md)
 - [Many nodes that mount on a full store can use up a small reserve](bugs/many-late-nodes-eat-reserve.md)
 - [Without `CAP_SYS_RESOURCE`, a node can stall when memory is short](bugs/memory-shortage-stalls-node.md)
 - [An overloaded machine can collapse](bugs/nice-farm-collapses.md)
 - [Three races stalled on old kernels](bugs/old-kernels-stalled-races.md)
+- [One node's jobs can keep a folder's `flock` for good](bugs/one-node-keeps-a-folders-flock.md)
 - [A node with many open files grows past its memory budget](bugs/open-files-outgrow-memory-budget.md)
 - [A healthy node may be fenced](bugs/overlapping-faults-fence-nodes.md)
 - [A healthy node is fenced](bugs/paused-node-is-fenced.md)
@@ -355,14 +368,18 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A race to create one file slows every walk through its directory](bugs/race-to-create-slows-walks.md)
 - [A brief firewall that resets TCP and stops UDP gets a healthy node fenced](bugs/rejecting-firewall-fences-node.md)
 - [A very fast scan can take a node past its memory budget, and a rebuild a master](bugs/scan-exceeds-memory-budget.md)
+- [A watchdog can reset a machine that has only lost the disk](bugs/seek-makes-watchdog-reset-machine.md)
 - [`sendfile`s pass a hot log's pages round for minutes](bugs/sendfiles-pass-pages-round.md)
+- [Shared `flock`s on a directory exclude each other between nodes](bugs/shared-directory-locks-exclude.md)
 - [One bad sector can make the right disk look old, past 224 slots](bugs/shared-ledger-copy-goes-back.md)
+- [A watchdog has the holders of locks killed if a master restarts during an outage of the disk](bugs/short-outage-kills-lock-holders.md)
 - [A copy between two contended pages may never end if a page takes 0.5 s to come](bugs/slow-copy-between-pages-never-ends.md)
 - [A slow link to the store jams the farm](bugs/slow-link-to-store-jams-farm.md)
 - [A master that was 80 ms late was once not replaced](bugs/slow-master-is-kept.md)
 - [`rm -rf` of thousands of moved directories has taken over a minute](bugs/slow-removal-after-moves.md)
 - [One file that is out of reach holds up a node that rejoins](bugs/slow-reopen-holds-up-node.md)
 - [A call waited 22 s while an OSD caught up](bugs/slow-while-an-osd-catches-up.md)
+- [The mount of a snapshot that was taken during a quota's first count outgrows its memory budget](bugs/snapshot-mount-counts-quota-in-memory.md)
 - [A spared node returns late on a device](bugs/spared-node-returns-late-on-device.md)
 - [A starved program holds up other nodes](bugs/starved-caller-holds-up-other-nodes.md)
 - [Where only an agent fences the disk, a mount that is stopped as it begins costs the power](bugs/stopped-mount-loses-power-on-device.md)
@@ -378,6 +395,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 **False errors**
 - [A store on a small btrfs refuses a write for a moment](bugs/btrfs-store-refuses-for-a-moment.md)
 - [A rename onto a directory gives `EINVAL` just after another node's move](bugs/cached-source-gives-einval.md)
+- [Ceph stays out of reach after a cut of the network, for up to as long again](bugs/ceph-stays-away-after-a-cut.md)
 - [Both the old and the new owner are refused](bugs/chown-refuses-both-owners.md)
 - [One node's crash kills a locked file's mappers on healthy nodes](bugs/crash-kills-other-nodes-mappers.md)
 - [After a crash, a sync gives `EIO` though nothing was lost](bugs/crash-raises-false-alarm.md)
@@ -388,12 +406,15 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A call gives `EIO` before its 25 s](bugs/early-eio-in-outage.md)
 - [A damaged group map, or an outage of reads, can give a false `ENOSPC`](bugs/false-enospc-beside-damage.md)
 - [With no fence agent, an append fails on a fenced node](bugs/fenced-node-fails-appends.md)
+- [A hard mount's opens and reads can give `EIO` when it is fenced](bugs/fencing-fails-hard-mounts-reads.md)
 - [A lone mapper's first fault waits for the disk](bugs/first-fault-waits-for-disk.md)
+- [A frame that was rendered anew cannot be renamed on the node that once lost it](bugs/frame-rendered-anew-cannot-be-renamed.md)
 - [A full `/run` fails changes and locks](bugs/full-run-refuses-changes.md)
 - [A write gives `ENOSPC` though it has room](bugs/full-store-refuses-allocated-space.md)
 - [On a full volume, a small shared file cannot be read](bugs/full-volume-fails-small-read.md)
 - [Filling the volume gave other nodes `EIO` and `SIGBUS`](bugs/full-volume-gives-eio.md)
 - [NFS-Ganesha keeps a file open for a second too long](bugs/ganesha-closes-a-second-late.md)
+- [A hard mount's locks give `ENOLCK` if a master starts during an outage of the disk](bugs/hard-mount-fails-locks-in-outage.md)
 - [After a crash, `fsync` fails for a hot file whose store another node has just synced](bugs/hot-file-fails-fsync.md)
 - [Calls in hot directories give `EIO` on a starved machine](bugs/hot-moves-on-starved-machine.md)
 - [An unused `O_RDWR` handle keeps a file from being cached on two nodes](bugs/idle-writer-empties-readers-caches.md)
@@ -405,6 +426,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A container cannot have the volume with mapped ids](bugs/mapped-ids-are-refused.md)
 - [A former holder is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-former-holders.md)
 - [A directory's move gives `ESTALE` beside a cut](bugs/move-beside-cut-gives-estale.md)
+- [Calls on hard mounts can give `EIO` as the network returns after 25 s](bugs/network-outage-fails-hard-mounts.md)
 - [A mount by NFS 4.2 is refused](bugs/nfs-4-2-is-refused.md)
 - [A listing by libnfs and NFS 4 fails if a name goes during it](bugs/nfs-4-listing-gives-estale.md)
 - [NFS refuses everybody a file whose mask gives less than others have](bugs/nfs-refuses-narrow-mask.md)
@@ -412,19 +434,27 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A long cached write is cut short](bugs/old-kernels-long-write-is-cut.md)
 - [A missed page fails syncs, though it was not pinned](bugs/old-kernels-miss-fails-sync.md)
 - [In the simulator, a `close` on an old kernel once gave `EIO`](bugs/old-mounts-close-gives-eio.md)
+- [An overlay gives `EACCES` for an open file that another node has given to the reader's group](bugs/overlay-refuses-file-opened-up-elsewhere.md)
 - [A store to a pinned page is refused beside another node's write](bugs/overwritten-late-store-gives-eio.md)
 - [Pruning a snapshot kills the programs that have a lock on a directory in it](bugs/pruning-kills-directory-lockers.md)
+- [`quota set` fails for a published folder](bugs/published-folder-takes-no-quota.md)
 - [A punch gives `EBUSY` or `EOPNOTSUPP`, and a slow punch or shrink fails a fault or the next sync](bugs/punch-beside-faults-gives-ebusy.md)
 - [A punch interrupts a mapper's timed wait](bugs/punch-interrupts-timed-wait.md)
 - [A punch is said to have wiped stores that nobody made](bugs/punch-raises-false-alarm.md)
 - [After a rack is lost, calls on the survivors can fail](bugs/rack-loss-fails-calls.md)
+- [Each snapshot that is looked into takes up to 8 GiB of the store's disk](bugs/reading-snapshots-fills-the-store.md)
 - [An `exec` gives `ETXTBSY`](bugs/refused-writer-refuses-exec.md)
+- [`remove` cannot be used on a gateway's mount](bugs/removal-on-gateway-ends-removals-for-good.md)
+- [A folder that another node removes under a job can go on counting against its quota](bugs/removed-directory-counts-for-good.md)
 - [A call in a removed directory can give another error than `ENOENT`](bugs/removed-directory-wrong-error.md)
 - [A removed inode behind `O_PATH` or a working directory gives `ESTALE`](bugs/removed-inode-gives-estale.md)
 - [A healthy node's rename, create or `stat` gives `ESTALE`](bugs/rename-behind-fencing-gives-estale.md)
 - [A rename gave `EIO` after 12 s, beside three failures](bugs/rename-beside-three-failures-gives-eio.md)
 - [A repair reports a possible loss for a damaged slot](bugs/repair-reports-needless-loss.md)
+- [What a repair finds of a published folder cannot be moved out of `lost+found`](bugs/repair-strands-published-folders.md)
+- [A job that is run again on a node that was fenced gets `EIO` from its sync](bugs/rerun-job-fails-its-sync.md)
 - [Retained pages get a job killed in its cgroup](bugs/retained-pages-kill-job.md)
+- [`revoke` succeeds but leaves the machine's locks](bugs/revoke-leaves-locks-and-says-done.md)
 - [A ring's read into a page that was recalled is refused](bugs/ring-read-into-recalled-page-is-refused.md)
 - [A rotten sector fails writes to the rest of its block](bugs/rotten-neighbour-blocks-write.md)
 - [A lock gives `ENOLCK` if its `struct flock` is in secret memory](bugs/secret-range-gives-enolck.md)
@@ -641,10 +671,12 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [The manual's NFS-Ganesha let a barred user read](bugs/ganesha-ignores-lists.md)
 - [NFS-Ganesha lets in a user whom only a list's mask bars](bugs/ganesha-misreads-mask.md)
 - [NFS-Ganesha ignores a new mask on a file that it has open](bugs/ganesha-misreads-new-mask.md)
+- [A gateway cannot start if a published folder is at its quota of files, or immutable](bugs/gateway-cannot-start-at-a-quota.md)
 - [A crash of a gateway's node fails NFS calls](bugs/gateways-crash-fails-nfs-calls.md)
 - [A healthy node was fenced while its write gathered busy pages](bugs/gathering-pages-fences-writer.md)
 - [`getcwd` gave a path of tildes](bugs/getcwd-gives-tildes.md)
 - [`getcwd` kept the path of a removed directory](bugs/getcwd-keeps-removed-path.md)
+- [`grow --size +N` adds twice if it is interrupted and run again](bugs/grow-again-adds-twice.md)
 - [`grow --size +3G` grows to 3G](bugs/grow-drops-the-plus.md)
 - [`grow` can fail past 512 TiB, with only `error 5`](bugs/grow-fails-past-512-tib.md)
 - [`grow` spared a dead mount's machine the fence agent](bugs/grow-spares-agent.md)
@@ -731,6 +763,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A timer took a locked mapping's pages in the middle of a direct read](bugs/locked-mapping-drops-direct-read.md)
 - [A starved thread's page got its node fenced](bugs/locked-page-fences-node.md)
 - [`sendfile` stops at a file's old end while one of its pages is locked](bugs/locked-page-keeps-old-end.md)
+- [`locks PATH` shows nothing if the path is on a bind mount of a folder](bugs/locks-misreads-path-on-bind-mount.md)
 - [The connection was aborted before the kernel's cache was empty](bugs/lone-daemon-stale-mapping.md)
 - [A lone writer's loss is told only on its own machine](bugs/lone-writer-hides-loss.md): as on ext4
 - [An append of over 1 MiB or 256 segments was torn](bugs/long-append-is-torn.md)
@@ -800,6 +833,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [The masters' notes refuse a store whose damaged log was given up on purpose](bugs/notes-refuse-skipped-log.md)
 - [A short pause while the disk's flushes stalled got a node fenced](bugs/notice-in-a-stall-fences-node.md)
 - [`format` waited for good on dm-multipath over NVMe](bugs/nvme-multipath-waits-for-good.md)
+- [`remove` and `locks` fail on a machine with a mount whose name is not UTF-8](bugs/odd-mount-name-stops-remove.md)
 - [A lock that outlived its close when a node was slow](bugs/ofd-lock-outlives-close.md)
 - [A slightly old copy of the store can be believed, and the right disk then refused](bugs/old-copy-displaces-right-disk.md)
 - [Debian 12's own NFS-Ganesha lets a barred user read](bugs/old-ganesha-ignores-lists.md)
@@ -911,6 +945,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [After a read-only remount, `syncfs` and `umount` hid a loss](bugs/remount-hides-loss.md)
 - [A snapshot that is remounted `rw` takes writes, and loses them](bugs/remounted-snapshot-loses-writes.md)
 - [A removal that is resumed can gain root's rights](bugs/removal-gains-roots-rights.md)
+- [`remove --status` and `--resume` fail on a gateway or a read-only mount](bugs/removals-cannot-be-listed-read-only.md)
 - [`remove` said that it could not remove a tree, and then destroyed it](bugs/remove-says-it-cannot-but-destroys.md)
 - [An NFSv3 handle of a replaced file never went stale](bugs/removed-files-handle-takes-writes.md)
 - [A rename gave `EIO`, seconds after the kernel had refused its thread's last](bugs/rename-after-refused-rename-gives-eio.md)
@@ -969,6 +1004,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A running program could be written to after a fencing, or by a user with very many open files](bugs/running-program-can-be-written.md)
 - [A running program could be written to once its mode had changed](bugs/running-program-opened-for-writing.md)
 - [A device went back under running nodes, and nobody noticed](bugs/san-reverts-under-nodes.md)
+- [`scan --json` leaves out folders whose names differ only in bytes that are not UTF-8](bugs/scan-json-drops-latin-1-folders.md)
 - [An on-access virus scanner got healthy nodes fenced](bugs/scanner-stalls-node.md)
 - [An allocation on a full volume gave `EIO` in place of `ENOSPC`](bugs/scraps-give-eio.md)
 - [Searches of the machine's threads waited for the table of mounts](bugs/searches-wait-for-mount-table.md)
@@ -1138,6 +1174,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`up` and `status` gave false reasons when another version had written the view](bugs/upgrade-is-misdiagnosed.md)
 - [`glockworks upgrade` turns lists on for a volume that was made with `--no-access-lists`](bugs/upgrade-turns-refused-lists-on.md)
 - [The wait for a dead node's purge could keep its locks for good](bugs/user-holds-up-fencing.md)
+- [Any user can keep `snapshot serve` from starting again](bugs/user-keeps-snapshots-from-being-served.md)
 - [A user could make a fencing skip the wait for a purge](bugs/user-skips-wait-for-purge.md)
 - [A user could hang a daemon or a supervisor that was starting a process](bugs/user-stalls-replacement.md)
 - [Users who blocked the search for pins together lost a store in silence](bugs/users-in-league-lose-pinned-store.md)

@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**A gateway cannot start if a published folder is at its quota of files, or immutable**. Start it without `--publish`, and make room through its mount."
-scripts = ["gateway-cannot-start-at-a-quota"]
+status = "fixed"
 +++
 
 # A gateway cannot start if a published folder is at its quota of files, or immutable
 
-## How it shows
+## How it showed
 
 A model, as a tester of 0.7.0, found it.
 
@@ -24,10 +21,14 @@ It takes plain use, and a restart.
 
 `publish` in crates/cli/src/gateway/mod.rs learns the folder's side by making an `O_TMPFILE` in it. It forgives `ENOSPC`, but not `EDQUOT` or `EPERM`.
 
-## What was tried
+## The fix
 
-Nothing yet.
+The node judges the side before the quota and the flags, so their refusals show too that the folder is the gateway's.
+
+## The cost
+
+Nothing in a task.
 
 ## The test
 
-[`gateway-cannot-start-at-a-quota`](../../tests/bugs/stuck/gateway-cannot-start-at-a-quota.py) is expected to fail.
+[`gateway-cannot-start-at-a-quota`](../../tests/bugs/stuck/gateway-cannot-start-at-a-quota.py).

@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**`grow --size +N` adds twice if it is interrupted and run again**. Give the whole size."
-scripts = ["grow-again-adds-twice"]
+status = "fixed"
 +++
 
 # `grow --size +N` adds twice if it is interrupted and run again
 
-## How it shows
+## How it showed
 
 A model, as a tester of 0.7.0, found it.
 
@@ -21,10 +18,14 @@ It takes plain use, and Ctrl-C. With CONTROL=1 the first run is left out.
 
 `run` in cli/src/grow.rs adds to the size of the disk, which the first run has already raised, and not to that of the volume.
 
-## What was tried
+## The fix
 
-Nothing yet.
+A plus adds to the volume, unless that fills its disk. The disk's size was the wrong start, since the first run had already raised it.
+
+## The cost
+
+Nothing in a task.
 
 ## The test
 
-[`grow-again-adds-twice`](../../tests/bugs/answers/grow-again-adds-twice.py) is expected to fail.
+[`grow-again-adds-twice`](../../tests/bugs/answers/grow-again-adds-twice.py).

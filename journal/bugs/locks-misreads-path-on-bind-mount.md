@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**`locks PATH` shows nothing if the path is on a bind mount of a folder**. Give the path on the node's own mount."
-scripts = ["locks-misreads-path-on-bind-mount"]
+status = "fixed"
 +++
 
 # `locks PATH` shows nothing if the path is on a bind mount of a folder
 
-## How it shows
+## How it showed
 
 A model, as a tester of 0.7.0, found it.
 
@@ -25,10 +22,14 @@ Promises: P350, P122. It takes plain use.
 `mount_points` and `in_volume` (crates/cli/src/inspect/locks.rs) take every mount of the type for the volume's root. They ignore the field of
 mountinfo that says which folder is mounted, so the path becomes `/comet`.
 
-## What was tried
+## The fix
 
-Nothing yet.
+The path is joined to the folder that its innermost mount shows.
+
+## The cost
+
+Nothing in a task.
 
 ## The test
 
-[`locks-misreads-path-on-bind-mount`](../../tests/bugs/answers/locks-misreads-path-on-bind-mount.py) is expected to fail.
+[`locks-misreads-path-on-bind-mount`](../../tests/bugs/answers/locks-misreads-path-on-bind-mount.py).

@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**`remove` and `locks` fail on a machine with a mount whose name is not UTF-8**."
-scripts = ["odd-mount-name-stops-remove"]
+status = "fixed"
 +++
 
 # `remove` and `locks` fail on a machine with a mount whose name is not UTF-8
 
-## How it shows
+## How it showed
 
 A model, as a tester of 0.7.0, found it.
 
@@ -24,10 +21,14 @@ Promises: P410, P414, P415, P350. It takes plain use, with a rare name.
 `Volume::all` and `Volume::of` (crates/cli/src/remove/volume.rs), and `mount_points` (crates/cli/src/inspect/locks.rs), read the table with the
 crate procfs, which needs all of it to be UTF-8. The node has a parser of its own, in crates/machine/src/linux/mount_table.rs.
 
-## What was tried
+## The fix
 
-Nothing yet.
+The commands had three readers of the mount table. Now they have one, `local::mounts::table`, which takes bytes.
+
+## The cost
+
+Nothing in a task.
 
 ## The test
 
-[`odd-mount-name-stops-remove`](../../tests/bugs/answers/odd-mount-name-stops-remove.py) is expected to fail.
+[`odd-mount-name-stops-remove`](../../tests/bugs/answers/odd-mount-name-stops-remove.py).

@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**`remove --status` and `--resume` fail on a gateway or a read-only mount**. Run them on another node."
-scripts = ["removals-cannot-be-listed-read-only"]
+status = "fixed"
 +++
 
 # `remove --status` and `--resume` fail on a gateway or a read-only mount
 
-## How it shows
+## How it showed
 
 A model, as a tester of 0.7.0, found it.
 
@@ -22,10 +19,14 @@ It takes plain use.
 
 Crates/cli/src/remove/records.rs opens each record with `O_RDWR`, even to look at it.
 
-## What was tried
+## The fix
 
-Nothing yet.
+A record that cannot be opened for writing is opened for reading, and a resumption passes over it. Without a path, `--status` now looks at read-only mounts too.
+
+## The cost
+
+Nothing in a task.
 
 ## The test
 
-[`removals-cannot-be-listed-read-only`](../../tests/bugs/answers/removals-cannot-be-listed-read-only.py) is expected to fail.
+[`removals-cannot-be-listed-read-only`](../../tests/bugs/answers/removals-cannot-be-listed-read-only.py).

@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**`scan --json` leaves out folders whose names differ only in bytes that are not UTF-8**. Use the table."
-scripts = ["scan-json-drops-latin-1-folders"]
+status = "fixed"
 +++
 
 # `scan --json` leaves out folders whose names differ only in bytes that are not UTF-8
 
-## How it shows
+## How it showed
 
 A model, as a tester of 0.7.0, found it.
 
@@ -24,10 +21,14 @@ Promises: P474, P391. It takes plain use, with rare names.
 `Summary::json` (crates/cli/src/scan/summary.rs) makes a map whose keys come from `String::from_utf8_lossy`, so such names fall together.
 `--list --json` gives such files the same path too.
 
-## What was tried
+## The fix
 
-Nothing yet.
+A byte that is not UTF-8 is spelled out (`spelled`). The mark is U+FFFD, and not a backslash, so that hardly any sound name changes.
+
+## The cost
+
+Nothing in a task.
 
 ## The test
 
-[`scan-json-drops-latin-1-folders`](../../tests/bugs/answers/scan-json-drops-latin-1-folders.py) is expected to fail.
+[`scan-json-drops-latin-1-folders`](../../tests/bugs/answers/scan-json-drops-latin-1-folders.py).

@@ -1,13 +1,10 @@
 +++
-status = "open"
-class = "users"
-issue = "**Any user can keep `snapshot serve` from starting again**, by a `flock` on its folder."
-scripts = ["user-keeps-snapshots-from-being-served"]
+status = "fixed"
 +++
 
 # Any user can keep `snapshot serve` from starting again
 
-## How it shows
+## How it showed
 
 A model, as a tester of 0.7.0, found it.
 
@@ -21,10 +18,14 @@ It takes an ordinary user, and a restart. With CONTROL=1 the user takes no lock.
 
 `take_over` in cli/src/snapshot/serve.rs uses that folder, which all can read, as its own lock.
 
-## What was tried
+## The fix
 
-Nothing yet.
+Users can go through the folder, but not open it.
+
+## The cost
+
+Nothing in a task.
 
 ## The test
 
-[`user-keeps-snapshots-from-being-served`](../../tests/bugs/users/user-keeps-snapshots-from-being-served.py) is expected to fail.
+[`user-keeps-snapshots-from-being-served`](../../tests/bugs/users/user-keeps-snapshots-from-being-served.py).

@@ -52,7 +52,10 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         let disk = wiring.reach_disk().await?;
         check_cluster(&*disk, config.cluster_id).await?;
         let (geometry, now) = (read_geometry(&*disk).await?, Size(disk.size_bytes()));
-        if let Some(size) = arguments.size.map(|growth| growth.from(now)) {
+        if let Some(size) = arguments.size.map(|growth| match growth {
+            Growth::To(size) => size,
+            Growth::By(more) => Size(in_use(&geometry, now).saturating_add(more.0).max(now.0)),
+        }) {
             let limit = Size(geometry.volume_bytes_max() >> 20 << 20);
             ensure!(size.0.is_multiple_of(1 << 20), "give the size in whole M");
             ensure!(size.0 >= now.0, "the disk has {now} already, and cannot shrink");
@@ -72,6 +75,13 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         println!("Grew the volume from {} to {}.", HumanBytes(before), HumanBytes(after));
     }
     Ok(())
+}
+
+/// How much of the disk the volume has. The rest is left from a growth that was not finished.
+fn in_use(geometry: &Geometry, disk: Size) -> u64 {
+    let volume = geometry.volume_bytes();
+    let fills_it = disk.0 < volume + geometry.group_bytes();
+    if fills_it { disk.0 } else { volume.next_multiple_of(1 << 20) }
 }
 
 async fn grow_disk(config: &Config, wiring: &Wiring, size: Size) -> Result<()> {

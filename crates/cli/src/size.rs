@@ -52,15 +52,6 @@ pub enum Growth {
     By(Size),
 }
 
-impl Growth {
-    pub fn from(self, now: Size) -> Size {
-        match self {
-            Self::To(size) => size,
-            Self::By(more) => Size(now.0.saturating_add(more.0)),
-        }
-    }
-}
-
 impl FromStr for Growth {
     type Err = BadSize;
 

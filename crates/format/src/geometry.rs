@@ -336,7 +336,7 @@ impl Geometry {
         self.map_start() + u64::from(self.map_blocks) * BLOCK_BYTES
     }
 
-    fn group_bytes(&self) -> u64 {
+    pub fn group_bytes(&self) -> u64 {
         u64::from(self.group_blocks) * BLOCK_BYTES
     }
 

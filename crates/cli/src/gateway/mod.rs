@@ -193,8 +193,12 @@ fn publish(mount: &Path, name: &str, gateway: &str) -> Result<()> {
             "`{name}` belongs to the farm, or to another gateway; publish a new folder, or run \
              `glockworks hand-over '{name}' --to-gateway {gateway}`"
         ),
-        // It has passed, and workstations must be able to delete files from a full volume.
-        Err(error) if error.kind() == ErrorKind::StorageFull => Ok(()),
+        // The side is judged first. Workstations must be able to use a full or frozen folder.
+        Err(error)
+            if matches!(error.raw_os_error(), Some(libc::ENOSPC | libc::EDQUOT | libc::EPERM)) =>
+        {
+            Ok(())
+        }
         opened => opened.map(drop).with_context(|| format!("cannot publish `{name}`")),
     }
 }

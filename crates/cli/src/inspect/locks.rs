@@ -11,6 +11,7 @@ use super::contention::{Contended, Holder, Waiter};
 use super::snapshot::{Party, Snapshot};
 use super::text::{printable, span, table};
 use crate::config::ConfigArgument;
+use crate::local::mounts::{self, Mount};
 
 /// Of each lock's holders, and of its waiters. The JSON has them all.
 const MOST_SHOWN: usize = 5;
@@ -49,7 +50,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     })?;
     let (mut locks, mut warnings) = (snapshot.contention(), snapshot.warnings());
     if let Some(path) = &arguments.path {
-        let wanted = in_volume(path, &std::env::current_dir()?, &mount_points()?);
+        let wanted = in_volume(path, &std::env::current_dir()?, &mounts::table()?);
         let nameless = locks.iter().filter(|it| it.inode.is_some() && it.path.is_none()).count();
         if nameless > 0 {
             warnings.push(format!(
@@ -133,13 +134,11 @@ fn row(
 }
 
 pub fn mount_points() -> Result<Vec<PathBuf>> {
-    let mut mounts = procfs::mounts()?;
-    mounts.retain(|mount| glockworks_mount::TYPES.contains(&mount.fs_vfstype.as_str()));
-    Ok(mounts.into_iter().map(|mount| mount.fs_file.into()).collect())
+    Ok(mounts::table()?.into_iter().filter(Mount::is_of_a_volume).map(|it| it.point).collect())
 }
 
 /// By spelling alone, since asking a stuck mount about the path would hang. So no link is followed.
-pub(super) fn in_volume(path: &Path, here: &Path, mount_points: &[PathBuf]) -> PathBuf {
+pub(super) fn in_volume(path: &Path, here: &Path, mounts: &[Mount]) -> PathBuf {
     let from_root = |path: &Path| {
         path.components().fold(PathBuf::from("/"), |mut whole, part| {
             match part {
@@ -151,5 +150,7 @@ pub(super) fn in_volume(path: &Path, here: &Path, mount_points: &[PathBuf]) -> P
         })
     };
     let whole = from_root(&here.join(path));
-    from_root(mount_points.iter().find_map(|mount| whole.strip_prefix(mount).ok()).unwrap_or(path))
+    let mount = mounts::around(mounts, &whole).filter(|it| it.is_of_a_volume());
+    let inside = mount.and_then(|it| Some(it.root.join(whole.strip_prefix(&it.point).ok()?)));
+    from_root(inside.as_deref().unwrap_or(path))
 }

@@ -4,14 +4,23 @@ use std::path::Path;
 
 use super::locks::in_volume;
 use super::text::table;
+use crate::local::mounts::Mount;
 
 #[test]
 fn a_path_is_taken_from_a_mount_or_else_from_the_volumes_root() {
-    let mounts = ["/mnt/studio".into(), "/mnt/studio2".into()];
+    let mounts = [("/mnt/studio", "/"), ("/mnt/studio2", "/"), ("/mnt/studio2/bound", "/shows")]
+        .map(|(point, root)| Mount {
+            device: Vec::new(),
+            root: root.into(),
+            point: point.into(),
+            kind: glockworks_mount::TYPES[0].into(),
+            is_writable: true,
+        });
     for (path, here, expected) in [
         ("/mnt/studio/shots/a", "/root", "/shots/a"),
         ("/mnt/studio2/shots/", "/root", "/shots"),
         ("/mnt/studio", "/root", "/"),
+        ("/mnt/studio2/bound/comet", "/root", "/shows/comet"),
         ("../b/./c", "/mnt/studio/shots/a", "/shots/b/c"),
         ("/shots/a", "/mnt/studio/other", "/shots/a"),
         ("shots/a", "/root", "/shots/a"),

@@ -29,6 +29,17 @@ pub fn printable(text: &str) -> String {
     text.replace(char::is_control, "?")
 }
 
+/// Different names stay different: a byte that is not UTF-8 becomes U+FFFD and two hexadecimal digits,
+/// and so does each byte of a U+FFFD that was there.
+pub fn spelled(name: &[u8]) -> String {
+    let marked =
+        |bytes: &[u8]| String::from_iter(bytes.iter().map(|it| format!("\u{fffd}{it:02x}")));
+    let mark = marked("\u{fffd}".as_bytes());
+    name.utf8_chunks()
+        .map(|it| it.valid().replace('\u{fffd}', &mark) + &marked(it.invalid()))
+        .collect()
+}
+
 pub fn milliseconds(time: Duration) -> u64 {
     time.as_millis() as u64
 }

@@ -5,8 +5,50 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, bail};
+use glockworks_machine::linux::mount_table::unescape;
 use nix::errno::Errno;
 use nix::mount::{MntFlags, umount2};
+
+pub struct Mount {
+    /// The same for all mounts of one file system.
+    pub device: Vec<u8>,
+    /// The folder of the file system that it shows.
+    pub root: PathBuf,
+    pub point: PathBuf,
+    pub kind: String,
+    pub is_writable: bool,
+}
+
+impl Mount {
+    pub fn is_of_a_volume(&self) -> bool {
+        glockworks_mount::TYPES.contains(&self.kind.as_str())
+    }
+}
+
+/// Every mount, from the oldest. Its names need not be UTF-8.
+pub fn table() -> Result<Vec<Mount>> {
+    let table = std::fs::read("/proc/self/mountinfo")?;
+    let mounts = table.split(|&byte| byte == b'\n').filter_map(|line| {
+        let fields = Vec::from_iter(line.split(|&byte| byte == b' '));
+        let [_, _, device, root, point, options, .., kind, _, shared_options] = fields[..] else {
+            return None;
+        };
+        Some(Mount {
+            device: device.into(),
+            root: unescape(root).into(),
+            point: unescape(point).into(),
+            kind: String::from_utf8_lossy(kind).into(),
+            is_writable: options.starts_with(b"rw") && shared_options.starts_with(b"rw"),
+        })
+    });
+    Ok(mounts.collect())
+}
+
+/// The innermost that `path` is in, by spelling alone.
+pub fn around<'a>(mounts: &'a [Mount], path: &Path) -> Option<&'a Mount> {
+    let around = mounts.iter().filter(|it| path.starts_with(&it.point));
+    around.max_by_key(|it| it.point.components().count())
+}
 
 /// Every FUSE mount.
 pub fn all() -> Result<Vec<PathBuf>> {
@@ -15,16 +57,7 @@ pub fn all() -> Result<Vec<PathBuf>> {
 
 /// The mounts whose type begins so.
 pub fn of_type(start: &str) -> Result<Vec<PathBuf>> {
-    let unescaped = |path: &str| {
-        let escapes = [("\\040", " "), ("\\011", "\t"), ("\\012", "\n"), ("\\134", "\\")];
-        escapes.iter().fold(path.to_owned(), |path, (code, text)| path.replace(code, text)).into()
-    };
-    let table = String::from_utf8_lossy(&std::fs::read("/proc/self/mounts")?).into_owned();
-    let mounts = table.lines().filter_map(|line| match line.split(' ').collect::<Vec<_>>()[..] {
-        [_, path, kind, ..] if kind.starts_with(start) => Some(unescaped(path)),
-        _ => None,
-    });
-    Ok(mounts.collect())
+    Ok(table()?.into_iter().filter(|it| it.kind.starts_with(start)).map(|it| it.point).collect())
 }
 
 /// Comes before any abort, which would leave the remaining pages in programs' mappings for good.

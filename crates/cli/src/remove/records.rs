@@ -54,6 +54,8 @@ pub struct Record {
     pub name: OsString,
     pub user: u32,
     pub order: Order,
+    /// False on a gateway's mount or a read-only one, where it can only be looked at.
+    pub can_be_taken: bool,
     file: File,
     folder: File,
 }
@@ -129,7 +131,7 @@ impl Records {
         let file = File::from(openat(&folder, &name, flags, Mode::from_raw_mode(PRIVATE))?);
         let created = file.metadata()?;
         order.own_inode = created.ino();
-        let record = Record { name, user: created.uid(), order, file, folder };
+        let record = Record { name, user: created.uid(), order, can_be_taken: true, file, folder };
         let fill = || {
             // Nobody else tries for the lock of an empty file.
             fcntl(&record.file, FcntlArg::F_OFD_SETLKW(&whole_file(libc::F_WRLCK)))?;
@@ -152,12 +154,16 @@ impl Records {
     /// Anybody may have put anything in the folder. What is no record is passed over.
     pub fn get(&self, name: &OsStr) -> Result<Option<Record>> {
         let is_signed_file = |mode| mode == libc::S_IFREG | SIGNED;
-        let open = || {
+        let open = |access| {
             let seen = rustix::fs::statat(&self.0, name, AtFlags::SYMLINK_NOFOLLOW)?;
-            let open = || open_beneath(&self.0, name.as_ref(), OFlags::RDWR | OFlags::NONBLOCK);
+            let open = || open_beneath(&self.0, name.as_ref(), access | OFlags::NONBLOCK);
             is_signed_file(seen.st_mode).then(open).transpose()
         };
-        let file = match open() {
+        let (opened, can_be_taken) = match open(OFlags::RDWR) {
+            Err(Errno::ROFS) => (open(OFlags::RDONLY), false),
+            opened => (opened, true),
+        };
+        let file = match opened {
             Ok(Some(file)) => file,
             Ok(None) | Err(Errno::NOENT | Errno::STALE | Errno::ACCESS) => return Ok(None),
             // It has a lease, or is immutable.
@@ -172,7 +178,7 @@ impl Records {
         let order = serde_json::from_slice::<Order>(&text).ok();
         let Some(order) = order.filter(|it| it.own_inode == seen.ino()) else { return Ok(None) };
         let folder = self.0.try_clone()?;
-        Ok(Some(Record { name: name.into(), user: seen.uid(), order, file, folder }))
+        Ok(Some(Record { name: name.into(), user: seen.uid(), order, can_be_taken, file, folder }))
     }
 }
 

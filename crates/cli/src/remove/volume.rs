@@ -8,14 +8,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use glockworks_machine::linux::own_mount::{node_and_generation, open_by_handle};
-use glockworks_mount::TYPES;
-use procfs::process::{MountInfo, Process};
 use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
 use serde::{Deserialize, Serialize};
 
+use crate::local::mounts::{self, Mount};
+
 pub struct Volume {
     pub mount_point: PathBuf,
-    device: String,
+    device: Vec<u8>,
+    is_writable: bool,
 }
 
 /// Stands for one inode on every node, wherever it is moved.
@@ -41,30 +42,22 @@ pub fn sync_folder(folder: &File) -> io::Result<()> {
     folder.sync_all().or_else(|_| folder.sync_all())
 }
 
-/// The mount table writes these four in octal.
-fn mount_point(mount: &MountInfo) -> PathBuf {
-    let escapes = [("\\040", " "), ("\\011", "\t"), ("\\012", "\n"), ("\\134", "\\")];
-    let text = mount.mount_point.to_string_lossy().into_owned();
-    escapes.iter().fold(text, |text, (escape, plain)| text.replace(escape, plain)).into()
-}
-
 impl Volume {
-    fn at(mount: &MountInfo) -> Option<Self> {
-        let is_whole = TYPES.contains(&mount.fs_type.as_str()) && mount.root == "/";
-        is_whole.then(|| Self { mount_point: mount_point(mount), device: mount.majmin.clone() })
+    fn at(mount: &Mount) -> Option<Self> {
+        (mount.is_of_a_volume() && mount.root == Path::new("/")).then(|| Self {
+            mount_point: mount.point.clone(),
+            device: mount.device.clone(),
+            is_writable: mount.is_writable,
+        })
     }
 
-    /// Those that can be written to.
     pub fn all() -> Result<Vec<Self>> {
-        let mut mounts = Process::myself()?.mountinfo()?.0;
-        mounts.retain(|it| {
-            it.mount_options.contains_key("rw") && it.super_options.contains_key("rw")
-        });
-        Ok(Self::distinct(mounts.iter().filter_map(Self::at).collect()))
+        Ok(Self::distinct(mounts::table()?.iter().filter_map(Self::at).collect()))
     }
 
+    /// One mount of each, and a writable one if there is any.
     pub fn distinct(mut volumes: Vec<Self>) -> Vec<Self> {
-        volumes.sort_by(|one, other| one.device.cmp(&other.device));
+        volumes.sort_by_key(|it| (it.device.clone(), !it.is_writable));
         volumes.dedup_by(|one, other| one.device == other.device);
         volumes
     }
@@ -72,9 +65,7 @@ impl Volume {
     pub fn of(path: &Path) -> Result<Self> {
         let real =
             path.canonicalize().with_context(|| format!("cannot find {}", path.display()))?;
-        let mounts = Process::myself()?.mountinfo()?.0;
-        let around = mounts.iter().filter(|it| real.starts_with(mount_point(it)));
-        match around.max_by_key(|it| it.mount_point.components().count()).and_then(Self::at) {
+        match mounts::around(&mounts::table()?, &real).and_then(Self::at) {
             Some(volume) => Ok(volume),
             None => bail!(
                 "{} is not in a mount of a whole Glockworks volume; give a path under a node's \

@@ -55,7 +55,8 @@ pub fn resume(volume: &Volume) -> Result<()> {
         let record = record?;
         let is_own = record.user == user.as_raw();
         let has_gained = groups.iter().any(|it| !record.order.groups.contains(it));
-        if !user.is_root() && (!is_own || has_gained) || record.is_taken()? {
+        let is_anothers = !user.is_root() && (!is_own || has_gained);
+        if is_anothers || !record.can_be_taken || record.is_taken()? {
             return Ok(());
         }
         if is_own {

@@ -18,7 +18,7 @@ use serde_json::json;
 use self::summary::Summary;
 use crate::config::ConfigArgument;
 use crate::inspect::NeedsAttention;
-use crate::inspect::text::printable;
+use crate::inspect::text::{printable, spelled};
 use crate::progress::Stages;
 use crate::{quota, snapshot, volume};
 
@@ -106,7 +106,7 @@ impl Arguments {
 
     /// No path starts with a slash, so none can be taken for a file of this machine's own.
     fn list(&self, out: &mut impl Write, it: &Scanned, file: &Facts) -> io::Result<()> {
-        let path = String::from_utf8_lossy(it.path);
+        let path = spelled(it.path);
         if self.print0 {
             out.write_all(&[b"./", it.path, b"\0"].concat())
         } else if self.json {

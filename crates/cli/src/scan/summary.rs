@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::Facts;
-use crate::inspect::text::table;
+use crate::inspect::text::{spelled, table};
 use crate::wording::user_name;
 
 pub const DAY: u64 = 24 * 60 * 60;
@@ -91,7 +91,7 @@ impl Summary {
     }
 
     fn folders(&self) -> impl Iterator<Item = (String, Sum)> {
-        self.folders.iter().map(|(path, &sum)| (format!("/{}", String::from_utf8_lossy(path)), sum))
+        self.folders.iter().map(|(path, &sum)| (format!("/{}", spelled(path)), sum))
     }
 
     pub fn json(&self, missed: u64) -> Value {

@@ -5,7 +5,8 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
 use std::rc::Rc;
@@ -107,7 +108,9 @@ fn take_over(folder: &Path) -> Result<(PathBuf, PathBuf, File)> {
     let last = folder.file_name().context("name a folder")?;
     let depot = folder.with_file_name(format!(".{}-mounted", last.display()));
     ownership::require_trusted_ancestors(&depot)?;
-    ownership::create_folder(&depot, 0o755)?;
+    // Whoever can read it can take its lock. Earlier releases let everybody.
+    ownership::create_folder(&depot, 0o711)?;
+    fs::set_permissions(&depot, Permissions::from_mode(0o711))?;
     let lock = File::open(&depot)?;
     ensure!(lock.try_lock().is_ok(), "{name} is being served already");
     unmount_index(&folder)?;

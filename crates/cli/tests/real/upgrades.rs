@@ -126,6 +126,14 @@ fn a_folder_of_release_0_5_needs_only_up() {
 }
 
 #[test]
+// needs: kind=waits
+fn a_folder_of_release_0_7_needs_only_up() {
+    for name in ["4adbc974-full", "4adbc974-crashed"] {
+        runs_again_whole(&unpack(name));
+    }
+}
+
+#[test]
 fn a_volume_of_the_first_release_gains_features_in_place() {
     let farm = unpack("77438c8-full");
     assert!(farm.run("upgrade").succeeds().contains("now has this release's features"));

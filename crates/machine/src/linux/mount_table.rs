@@ -404,7 +404,7 @@ fn escape(path: &Path) -> Vec<u8> {
     path.as_os_str().as_bytes().iter().flat_map(escape_byte).collect()
 }
 
-pub(super) fn unescape(field: &[u8]) -> OsString {
+pub fn unescape(field: &[u8]) -> OsString {
     let mut pieces = field.split(|&byte| byte == b'\\');
     let mut bytes = pieces.next().unwrap_or_default().to_vec();
     for (digits, rest) in pieces.filter_map(|piece| piece.split_first_chunk::<3>()) {
