@@ -92,6 +92,7 @@ impl Space {
             slot_inode: InodeId(geometry.slot_inode(slot)),
             groups: RefCell::default(),
             damaged_groups: RefCell::default(),
+            room_hidden_by: OnceCell::new(),
             unmapped_groups: RefCell::default(),
             long_allocations: Rc::default(),
             next_block: Cell::default(),
