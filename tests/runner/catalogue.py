@@ -124,15 +124,15 @@ def rust_tests(profile: str) -> Tests:
 
 
 def builds(programs: pathlib.Path, profile: str) -> Tests:
-    """Each has stretches on few cores, so they run side by side."""
+    """Each has stretches on few cores, so they run side by side on all of them."""
     # The queue runs as root, and what is built should belong to whoever has the checkout.
     owner = PROJECT.stat()
     make = ["setpriv", f"--reuid={owner.st_uid}", f"--regid={owner.st_gid}", "--keep-groups", "make", "--no-print-directory"]
     offline, first = {"CARGO_NET_OFFLINE": "true"}, 10_000
-    share = lambda part: Needs(cores=max(1, int(len(os.sched_getaffinity(0)) * part)), seconds=first, gigabytes=6)
-    yield Test("build", [*make, "build"], share(1 / 2), environment=offline, is_build=True, unlocks=lambda: of_programs(programs))
-    yield Test("build-tests", [*make, "build-tests"], share(3 / 8), environment=offline, is_build=True, unlocks=lambda: list(rust_tests(profile)))
-    yield Test("lint", [*make, "lint"], share(1 / 8), environment=offline, is_build=True)
+    shared = Needs(kind="waits", cores=len(os.sched_getaffinity(0)), seconds=first, gigabytes=6)
+    yield Test("build", [*make, "build"], shared, environment=offline, is_build=True, unlocks=lambda: of_programs(programs))
+    yield Test("build-tests", [*make, "build-tests"], shared, environment=offline, is_build=True, unlocks=lambda: list(rust_tests(profile)))
+    yield Test("lint", [*make, "lint"], shared, environment=offline, is_build=True)
 
 
 def own_tests() -> Tests:
