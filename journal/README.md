@@ -393,7 +393,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A writable mapping is dropped whole](bugs/writable-mapping-is-dropped-whole.md)
 
 **False errors**
-- [A store on a small btrfs refuses a write for a moment](bugs/btrfs-store-refuses-for-a-moment.md)
 - [A rename onto a directory gives `EINVAL` just after another node's move](bugs/cached-source-gives-einval.md)
 - [Ceph stays out of reach after a cut of the network, for up to as long again](bugs/ceph-stays-away-after-a-cut.md)
 - [Both the old and the new owner are refused](bugs/chown-refuses-both-owners.md)
@@ -509,6 +508,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Calls gave `EIO` under `--hot-policy bounce`](bugs/bounce-gives-eio.md): calls gave `EIO` under `--hot-policy bounce` on 96 nodes
 - [A bind mount of the volume spared the holders of lost locks](bugs/bound-mount-spares-holders.md)
 - [A healthy node is fenced if its connections are reset for 0.6 s](bugs/brief-resets-fence-node.md)
+- [A store on a small btrfs refused a write](bugs/btrfs-store-refuses-for-a-moment.md): the host was really full, and the tests were wrong
 - [A busy file's calls failed for a thread that was waiting elsewhere](bugs/busy-node-fails-returning-thread.md)
 - [The lease queued behind the node's own data](bugs/busy-store-link-fences-writers.md)
 - [Recalls queued behind waits that a user controlled](bugs/busy-threads-fence-node.md)

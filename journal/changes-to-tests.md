@@ -1702,3 +1702,5 @@ With [syncs that wait for the masters' notes](noting-the-disks-marks.md). No sec
 - `sync-needs-a-master` demanded that a sync succeeds with no master, which is [the loss](bugs/unnoted-disk-goes-back-far.md) itself. `sync-waits-for-a-master` demands that a `close` still commits then, that one master ends the sync's wait, and that nobody is fenced.
 - `held-writeback-may-wait` waited for its writeback by `msync`, which now needs a master. It waits by `close`, with the same limit.
 - `waiting-node-refuses-right-disk` had its node wait because the folder was a copy, which no longer makes it wait. It now waits because two masters are away.
+
+- `full-btrfs-aborts-store` and `snapshot-shares-stores-reserve` have a host of 1 GiB, since [their first 300 MiB need not fit in 700](bugs/btrfs-store-refuses-for-a-moment.md). Both fill it afterwards, as before. The first now asserts that, and the second no longer tries a refused write again.

@@ -15,7 +15,7 @@ def timed(what, *call):
 
 def main():
     gw("down", DIR).check_returncode(), os.mkdir(HOST)
-    subprocess.run(f"truncate -s 700M {HOST}.img && mkfs.btrfs -q {HOST}.img >/dev/null && mount -o loop {HOST}.img {HOST}", shell=True, check=True)
+    subprocess.run(f"truncate -s 1G {HOST}.img && mkfs.btrfs -q {HOST}.img >/dev/null && mount -o loop {HOST}.img {HOST}", shell=True, check=True)
     os.unlink(DIR + "/formatted"), shutil.rmtree(DIR + "/etcd-0")   # so that the store makes its own files there
     text = open(DIR + "/cluster.toml").read()
     for name in "store", "snapshots": text = text.replace(f'folder = "{name}"', f'folder = "{HOST}/{name}"')
@@ -23,11 +23,7 @@ def main():
     start(), save(M[1] + "/texture", b"t" * 100000), save(M[3] + "/old", b"o" * 100000)
     cache = os.open(M[0] + "/cache", os.O_CREAT | os.O_WRONLY)
     def fill(byte):
-        # This only sets the scene, and can meet journal/bugs/btrfs-store-refuses-for-a-moment.md.
-        def is_written(at: int) -> bool:
-            outcome = attempt(os.pwrite, cache, byte * (1 << 20), at << 20); assert isinstance(outcome, int) or outcome == "ENOSPC", outcome
-            return outcome == 1 << 20
-        for at in range(MEBIBYTES): until(lambda: is_written(at), 60), os.fsync(cache)
+        for at in range(MEBIBYTES): os.pwrite(cache, byte * (1 << 20), at << 20), os.fsync(cache)
     def touch():
         for _ in range(2000): os.utime(cache), os.fsync(cache)
     fill(b"1"), gw("snapshot", "create", "monday", "--config", DIR).check_returncode()
