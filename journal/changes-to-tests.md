@@ -1702,3 +1702,8 @@ With [syncs that wait for the masters' notes](noting-the-disks-marks.md). No sec
 - `sync-needs-a-master` demanded that a sync succeeds with no master, which is [the loss](bugs/unnoted-disk-goes-back-far.md) itself. `sync-waits-for-a-master` demands that a `close` still commits then, that one master ends the sync's wait, and that nobody is fenced.
 - `held-writeback-may-wait` waited for its writeback by `msync`, which now needs a master. It waits by `close`, with the same limit.
 - `waiting-node-refuses-right-disk` had its node wait because the folder was a copy, which no longer makes it wait. It now waits because two masters are away.
+
+With [the refusal of watchdogs that reset nothing](bugs/watchdog-that-cannot-reset-is-proof.md), checked by a second model.
+
+- The mock watchdog now answers the request for its abilities, as every real one does. No check has changed, so its scripts are as strict as before.
+- `watchdog-that-cannot-reset-is-proof` gave IPMI's device an option that Linux's does not declare, and so missed that it was always refused. It keeps its cases, and has two more.

@@ -26,3 +26,5 @@ Only the last was built, so the verdicts are by reasoning.
 The table has 4,096 rows and takes 32 KiB. A request takes a stamp as it is dispatched. A change of something else, while the request is in progress, takes a name's timeout about once in 2,000 times, which costs one more lookup.
 
 Sizes have no timeout of their own, and pass [their gate](one-gate-for-sizes.md). The one reply that skipped half of it was [an open's](bugs/open-beside-truncate-keeps-old-size.md).
+
+A second model attacked it with racing calls under pauses, and found nothing. It also counted ten small tasks on two nodes, such as publishing by rename, `setxattr` and `stat`, and an open after a truncate. Each had as many requests, lock requests and callbacks as on 0.7.0, to within 0.05. Wakes differed by no more than between two runs of one build.

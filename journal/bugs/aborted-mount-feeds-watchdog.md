@@ -18,6 +18,8 @@ The kernel is clean only if the connection was still there after the purge and t
 
 It adds nothing to a task's events.
 
+A second model attacked it with 22 ways to end a mount that has a mock watchdog. Only the abort of a busy one reset its machine, and no old page showed.
+
 ## The test
 
 [`aborted-mount-feeds-watchdog`](../../tests/bugs/lost/aborted-mount-feeds-watchdog.py).

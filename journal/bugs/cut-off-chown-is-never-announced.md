@@ -17,6 +17,8 @@ As for [a rename](cut-off-rename-leaves-old-path-for-good.md). A second `chown` 
 
 The same catching up. Announcing every `chown` would cover a repeat, but would cost `chown -R` a round of calls for each file that it leaves as it is.
 
+A second model read the change and ran its script, but made no new attack on it.
+
 ## The test
 
 [`cut-off-chown-is-never-announced`](../../tests/bugs/answers/cut-off-chown-is-never-announced.py).

@@ -17,6 +17,8 @@ Only the node that made the change owes the announcement, and that ends with its
 
 After another node's fencing, have each node run the catching up that it runs after its own. That empties the kernel's cache of all that is not in use, and takes a lock for each directory that is left, on every node at once. So it must be measured on a full farm.
 
+A second model read the change and ran its script, but made no new attack on it.
+
 ## The test
 
 [`cut-off-rename-leaves-old-path-for-good`](../../tests/bugs/wrong/cut-off-rename-leaves-old-path-for-good.py).

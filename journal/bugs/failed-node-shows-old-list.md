@@ -17,6 +17,8 @@ The kernel keeps a list with no timeout. The supervisor's purge drops it only fo
 
 Give a row on the board to each inode whose list has been handed out, until the kernel forgets it. The board then grows with the kernel's cache, so that needs a bound.
 
+A second model read the change and ran its script, but made no new attack on it.
+
 ## The test
 
 [`failed-node-shows-old-list`](../../tests/bugs/wrong/failed-node-shows-old-list.py).

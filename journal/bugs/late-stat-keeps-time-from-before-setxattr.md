@@ -18,6 +18,8 @@ Every `setxattr` and `removexattr` does so now, and so does every `fallocate`, w
 
 Each such call costs one notification if the kernel has the attributes. A task makes none of them.
 
+A second model attacked it with racing calls on four nodes, under pauses. Some order of the calls explained every answer.
+
 ## The test
 
 [`late-stat-keeps-time-from-before-setxattr`](../../tests/bugs/wrong/late-stat-keeps-time-from-before-setxattr.py).

@@ -16,6 +16,8 @@ The supervisor stops covering before the daemon has read which ends it has hidde
 
 A fill that ends while the daemon is catching up joins the calls that the supervisor has held, and starts over with them. It was already so for one that ended during the cover. It adds nothing to a task's events.
 
+A second model read the change and ran its script, but made no new attack on it.
+
 ## The test
 
 [`outage-shows-zeros-past-the-end`](../../tests/bugs/wrong/outage-shows-zeros-past-the-end.py).

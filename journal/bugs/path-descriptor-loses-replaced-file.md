@@ -19,6 +19,8 @@ An inode that only a watch holds is judged as before, so a watch keeps no delete
 
 It costs one open lock, if a file's lock leaves between a lookup and its thread's next request, and the kernel does not have the file.
 
+A second model attacked it with watches, file handles, and idle, busy and stopped callers. A deleted file's space came back each time, within about 2 s.
+
 ## The test
 
 [`path-descriptor-loses-replaced-file`](../../tests/bugs/wrong/path-descriptor-loses-replaced-file.py).

@@ -21,6 +21,8 @@ The flags are read some system calls before the swap, and Linux cannot do both a
 
 It adds nothing to a task's events.
 
+A second model attacked it with remounts, unmounts and new mounts at four moments of a restart, and found nothing.
+
 ## The test
 
 [`remount-during-a-restart-is-undone`](../../tests/bugs/wrong/remount-during-a-restart-is-undone.py), [`unmounted-volume-comes-back`](../../tests/bugs/wrong/unmounted-volume-comes-back.py).

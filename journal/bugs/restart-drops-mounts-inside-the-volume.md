@@ -23,9 +23,11 @@ Each such place gets a dead mount, so its paths give `ENOTCONN`, as a bind of th
 | Leave the volume dead | A scratch disk would take its machine out of the farm |
 | A dead mount in each place | Only the dead mount's own children matter, so nothing nests or multiplies. **Chosen** |
 
-The places are read from the mount table when the successor starts. So one that has gone before that is not sealed: on a kernel that discards an entry whose lookup fails, or when a neighbour has replaced a mount whose three processes were killed together.
+At first the places were read from the mount table when the successor started, which [missed those in use](walk-after-a-crash-drops-inner-mount.md).
 
 It adds nothing to a task's events.
+
+A second model attacked it with nested and recursive binds over several crashes, which held, and with busy jobs, a deep path and [an outage](outage-drops-mounts-inside-the-volume.md), which did not.
 
 ## The test
 

@@ -20,6 +20,8 @@ A reply gets a timeout only if nothing that it describes has changed since its r
 It adds no message, wake or system call to a task. A request that a change has overtaken is asked again by the next walk.
 The story `a_lookup_that_a_rename_has_overtaken_lends_no_timeout_to_the_new_name` plays it with a pause.
 
+A second model attacked it with racing calls on four nodes, under pauses. Some order of the calls explained every answer.
+
 ## The test
 
 [`synced-save-goes-into-deleted-file`](../../tests/bugs/lost/synced-save-goes-into-deleted-file.py), [`late-lookup-keeps-renamed-name`](../../tests/bugs/lost/late-lookup-keeps-renamed-name.py).

@@ -18,6 +18,8 @@ The node's parent has a pipe from the helper, and stops the node if that closes 
 
 It adds nothing to a task's events.
 
+A second model read the change and ran its script, but made no new attack on it.
+
 ## The test
 
 [`umount-hides-loss-after-interrupted-mount`](../../tests/bugs/wrong/umount-hides-loss-after-interrupted-mount.py).

@@ -4,18 +4,21 @@
 //! meanwhile. So a node that was started by nobody's order goes by that mount as it is at the swap.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
 use std::future::pending;
-use std::io;
+use std::io::{self, PipeWriter};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use glockworks_fuse::device::Device;
+use glockworks_machine::linux::inner_mounts::{Places, Record};
 use glockworks_machine::linux::own_mount::OwnMount;
 use glockworks_machine::linux::{blocking, inner_mounts, mount_table};
 use glockworks_runtime::{now, sleep, timeout};
 use nix::errno::Errno;
+use tokio::sync::oneshot;
 
 use crate::Restrictions;
+use crate::durability::exposure::path_of;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
@@ -38,16 +41,24 @@ pub struct Succession {
     /// The connection of a dead mount, which stays until the new one is ready to take its place.
     pub predecessor: Option<u64>,
     mandate: Cell<Mandate>,
-    /// Read early, since a failed walk can take such a mount away.
-    inner_mounts: Cell<BTreeSet<PathBuf>>,
+    inner_mounts: Cell<Places>,
+    record: Record,
+    /// The record is kept up to date for as long as this is open.
+    recording: Cell<Option<PipeWriter>>,
 }
 
 impl Succession {
     pub async fn begin(mount_point: &Path, is_restart: bool) -> io::Result<Self> {
+        // The record may lag, and an earlier release kept none.
+        let (_, listed) = inner_mounts::places_in(mount_point)?.unwrap_or_default();
+        let predecessor = dead_predecessor(mount_point).await?;
+        let record = Record(path_of(mount_point, "mounts"));
         Ok(Self {
             mount_point: mount_point.into(),
-            inner_mounts: Cell::new(inner_mounts::places_in(mount_point)?),
-            predecessor: dead_predecessor(mount_point).await?,
+            inner_mounts: Cell::new(&listed | &record.read()),
+            record,
+            recording: Cell::new(None),
+            predecessor,
             mandate: Cell::new(if is_restart { Mandate::Inherited } else { Mandate::Ordered }),
         })
     }
@@ -77,11 +88,27 @@ impl Succession {
         restrictions.ok_or_else(|| io::Error::other("it has been unmounted; mount it again"))
     }
 
-    /// The work of [sealing](inner_mounts) the places where the dead mount had others inside it, if it
-    /// had any. That needs the new mount served, and no program may walk into it meanwhile.
-    pub fn sealing(&self, mount: OwnMount) -> Option<impl Future<Output = ()> + use<>> {
-        let places = Some(self.inner_mounts.take()).filter(|it| !it.is_empty())?;
-        Some(blocking::start(move || places.iter().for_each(|place| seal(&mount, place))))
+    /// [Seals](inner_mounts) the places where the dead mount had others inside it, and then keeps the
+    /// record for the next node. Returns the end of the sealing, if there is any to do. That needs the
+    /// new mount served, and no program may walk into it meanwhile.
+    pub fn tend_inner_mounts(
+        &self,
+        mount: OwnMount,
+        connection: u64,
+        device: Device,
+    ) -> io::Result<Option<impl Future<Output = ()> + use<>>> {
+        let (places, record) = (self.inner_mounts.take(), self.record.clone());
+        let (mount_point, has_any) = (self.mount_point.clone(), !places.is_empty());
+        let ((stop, recording), (sealing, sealed)) = (io::pipe()?, oneshot::channel::<()>());
+        self.recording.set(Some(recording));
+        std::thread::Builder::new().name("mounts".into()).spawn(move || {
+            places.iter().for_each(|place| seal(&mount, place));
+            drop((mount, sealing));
+            if let Err(error) = record.keep(&mount_point, connection, &device, &stop) {
+                tracing::warn!(%error, "no longer recording the mounts inside the volume");
+            }
+        })?;
+        Ok(has_any.then_some(async { _ = sealed.await }))
     }
 
     /// Returns whether the dead mount is there.
@@ -96,8 +123,7 @@ impl Succession {
 
 /// Tries for as long as the mount is there.
 fn seal(mount: &OwnMount, place: &Path) {
-    while let Ok(outcome) = mount.at_the_mount_point().map(|root| inner_mounts::seal(&root, place))
-    {
+    while let Ok(outcome) = mount.at_the_mount_point().map(|root| inner_mounts::seal(root, place)) {
         match outcome {
             Ok(false) => return,
             Ok(true) => {

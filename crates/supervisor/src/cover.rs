@@ -105,7 +105,7 @@ impl Cover {
     }
 
     fn fail(&mut self, mut request: Request, error: Errno) {
-        self.machine.fail(request.header.unique, request.passing_error().unwrap_or(error));
+        refuse_for_now(&*self.machine, &request, error);
         // Nobody retries a close, and few an unlock, so they must still take effect.
         if request.drops_locks() && self.unlocks.insert((request.header.node, request.body.clone()))
         {
@@ -156,7 +156,7 @@ impl Cover {
     pub fn bar(&mut self, barred: Barred) {
         self.barred.add(barred);
         for request in self.held.extract_if(.., |request| self.barred.forbids(request)) {
-            self.machine.fail(request.header.unique, request.passing_error().unwrap_or(Errno::EIO));
+            refuse_for_now(&*self.machine, &request, Errno::EIO);
         }
     }
 
@@ -195,4 +195,12 @@ impl Cover {
         let held = self.held.into_iter().map(|request| Report::Held(Passed::new(&request)));
         [Report::Kept(self.kept.end())].into_iter().chain(held)
     }
+}
+
+fn refuse_for_now(machine: &(dyn Machine + 'static), request: &Request, error: Errno) {
+    let instead = match request.header.opcode {
+        opcode::LOOKUP => request.passing_error().or_else(|| machine.sparing_error(&request.body)),
+        _ => request.passing_error(),
+    };
+    machine.fail(request.header.unique, instead.unwrap_or(error));
 }

@@ -23,7 +23,8 @@ def main():
     install_watchdog(), os.mkdir(FAR)
     if is_accepted("WDIOF_MAGICCLOSE|WDIOF_ALARMONLY") or is_accepted("0") or is_accepted(identity="IPMI", action="none"): return True
     assert is_accepted(identity="IPMI", action="power_cycle")
-    return False
+    # Linux's driver declares no options.
+    return is_accepted("0", "IPMI", "none") or not is_accepted("0", "IPMI", "reset")
 
 
 use_nodes(1)

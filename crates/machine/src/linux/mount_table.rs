@@ -231,7 +231,7 @@ fn connections_at(path: &Path) -> io::Result<Vec<u64>> {
     Ok(lines_at(path)?.iter().filter_map(|fields| parse_device(&fields[2])).collect())
 }
 
-fn parse_device(device: &str) -> Option<u64> {
+pub(super) fn parse_device(device: &str) -> Option<u64> {
     let (major, minor) = device.split_once(':')?;
     Some(device_number(major.parse().ok()?, minor.parse().ok()?))
 }
@@ -306,23 +306,35 @@ fn make_placeholder(source: &OsStr, restrictions: Restrictions) -> io::Result<Ow
 }
 
 /// The fields of each mount at `path`, from the top down to the first that is not ours.
-pub(super) fn lines_at(path: &Path) -> io::Result<Vec<Vec<String>>> {
+fn lines_at(path: &Path) -> io::Result<Vec<Vec<String>>> {
     // A command that is run without root's rights must make do with the shared one.
     let table =
         procfs::read("self/mountinfo").or_else(|_| std::fs::read("/proc/self/mountinfo"))?;
+    let text = |fields: &[&[u8]]| {
+        Vec::from_iter(fields.iter().map(|it| String::from_utf8_lossy(it).into()))
+    };
+    Ok(stack_at(&lines_in(&table), path).into_iter().map(text).collect())
+}
+
+/// The fields of each mount, the newest first.
+pub(super) fn lines_in(table: &[u8]) -> Vec<Vec<&[u8]>> {
+    (table.rsplit(|&byte| byte == b'\n').filter(|line| !line.is_empty()))
+        .map(|line| line.split(|&byte| byte == b' ').collect())
+        .collect()
+}
+
+pub(super) fn stack_at<'a>(lines: &'a [Vec<&'a [u8]>], path: &Path) -> Vec<&'a [&'a [u8]]> {
     let wanted = escape(path);
-    let mounts: Vec<Vec<_>> = (table.rsplit(|&byte| byte == b'\n'))
-        .map(|line| line.split(|&byte| byte == b' ').collect::<Vec<_>>())
-        .filter(|fields| fields.get(4) == Some(&wanted.as_slice()))
-        .collect();
+    let mounts = Vec::from_iter(lines.iter().filter(|it| it.get(4) == Some(&wanted.as_slice())));
     // The table is in order of age, and a mount can be put beneath an older one.
     let (own, parent) = (0, 1);
     let topmost = mounts.iter().find(|it| !mounts.iter().any(|other| other[parent] == it[own]));
     let stack = std::iter::successors(topmost, |it| mounts.iter().find(|by| by[own] == it[parent]));
-    Ok(stack
-        .take_while(|fields| TYPES.iter().any(|name| fields.contains(&name.as_bytes())))
-        .map(|fields| fields.iter().map(|it| String::from_utf8_lossy(it).into_owned()).collect())
-        .collect())
+    stack.map(|&fields| fields.as_slice()).take_while(|fields| is_ours(fields)).collect()
+}
+
+pub(super) fn is_ours(fields: &[&[u8]]) -> bool {
+    TYPES.iter().any(|name| fields.contains(&name.as_bytes()))
 }
 
 /// Keeps a mount in being, in the tree or out of it.

@@ -35,13 +35,13 @@ impl Abilities {
             |action: String| matches!(action.trim(), "reset" | "power_cycle" | "power_off");
         if self.options & ONLY_RAISES_AN_ALARM != 0 {
             Some("it only raises an alarm; name another device")
+        } else if self.identity.starts_with(b"IPMI\0") {
+            // Its driver stops only if told, but declares no options at all.
+            let action = fs::read_to_string(Path::new(IPMI_SETTINGS).join("action"));
+            (!action.is_ok_and(ends_the_machine))
+                .then_some("it has no such action; load ipmi_watchdog with action=reset")
         } else if self.options & STOPS_ONLY_IF_TOLD == 0 {
             Some("it stops if its feeder is killed; name another device")
-        } else if self.identity.starts_with(b"IPMI\0")
-            && !fs::read_to_string(Path::new(IPMI_SETTINGS).join("action"))
-                .is_ok_and(ends_the_machine)
-        {
-            Some("it has no such action; load ipmi_watchdog with action=reset")
         } else {
             None
         }

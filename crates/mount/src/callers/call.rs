@@ -34,6 +34,8 @@ pub struct Call {
     pub never_syncs: bool,
     /// Given in place of `EIO`, where the kernel would turn that into a lasting verdict.
     pub passing_error: Option<Errno>,
+    /// The body, if it is a lookup.
+    lookup: Option<Bytes>,
     /// For a reply with attributes.
     pub born: Option<NonZeroU64>,
     /// It came as a `STATX`. The kernel treats that as it does a `GETATTR`, so all but its reply is one here.
@@ -73,6 +75,7 @@ impl Call {
             born: None,
             asks_for_birth,
             passing_error: request.passing_error(),
+            lookup: (request.header.opcode == opcode::LOOKUP).then(|| request.body.clone()),
             request,
             inode,
             pass: None,
@@ -160,7 +163,9 @@ impl Call {
                 server.end_if_misled_by(error, &self.request.header);
             }
             let may_pass = matches!(error, Errno::EIO | Errno::ENOTCONN);
-            let error = self.passing_error.filter(|_| may_pass).unwrap_or(error);
+            let sparing = || self.machine.sparing_error(self.lookup.as_ref()?);
+            let instead = if may_pass { self.passing_error.or_else(sparing) } else { None };
+            let error = instead.unwrap_or(error);
             self.machine.fail(self.request.header.unique, error);
         }
     }

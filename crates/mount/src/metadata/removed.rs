@@ -8,8 +8,9 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
 use glockworks_fs::interface::{InodeId, Memory, MovedDirectory};
+use glockworks_machine::OwnFile;
 use glockworks_runtime::{Instant, now, sleep, spawn, timeout};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::names::Follower;
 use crate::barriers::own_calls::Purpose;
@@ -26,6 +27,8 @@ const USUAL_REMOVAL: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct Holds {
     all: RefCell<FxHashMap<InodeId, Hold>>,
+    /// Their entries may have no name, and so look like none.
+    found_by_handle: RefCell<FxHashSet<InodeId>>,
     is_examining: Cell<bool>,
     can_prune: OnceCell<bool>,
 }
@@ -53,6 +56,7 @@ impl Holds {
 
     pub fn forget(&self, inode: InodeId) {
         self.all.borrow_mut().remove(&inode);
+        self.found_by_handle.borrow_mut().remove(&inode);
     }
 }
 
@@ -101,6 +105,10 @@ impl Follower {
         true
     }
 
+    pub(crate) fn note_found_by_handle(&self, file: InodeId) {
+        self.holds.found_by_handle.borrow_mut().insert(file);
+    }
+
     /// A local removal ends the watches on a file, so a watch must not keep its space from coming back.
     fn examine_hold(&self, inode: InodeId, lookups: u32) {
         let (follower, own, node) =
@@ -113,11 +121,17 @@ impl Follower {
             shown.map_or_else(|it| it.raw_os_error() == Some(libc::ESTALE), |it| it.is_empty())
         });
         spawn(async move {
-            if has_no_entry.await {
+            let has_no_entry = has_no_entry.await;
+            follower.holds.is_examining.set(false);
+            if has_no_entry && follower.holds.found_by_handle.borrow().contains(&inode) {
+                // A kernel that knows of no link ends the watches itself, if our entry was the last.
+                let ask = async |file: &dyn OwnFile| file.fresh_size().await;
+                let _examined_again =
+                    follower.gateway.through_own_mount(inode, Purpose::Refresh, ask).await;
+            } else if has_no_entry {
                 let mut holds = follower.holds.all.borrow_mut();
                 holds.entry(inode).and_modify(|hold| *hold = Hold::WatchOnly { lookups });
             }
-            follower.holds.is_examining.set(false);
         });
     }
 

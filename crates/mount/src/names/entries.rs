@@ -16,6 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use glockworks_fs::interface::{InodeId, MovedDirectory, Operations};
 use glockworks_fuse::abi::{EntryOut, Stat};
+use glockworks_machine::LEAVES_THE_ENTRY;
 use glockworks_runtime::{Instant, now, spawn};
 use nix::errno::Errno;
 use rustc_hash::FxHashMap;
@@ -27,9 +28,6 @@ use crate::metadata::changes::Place;
 use crate::metadata::lapses::Withheld;
 use crate::metadata::tree::DISCARDED;
 
-/// On every kernel, this fails the check of an entry without discarding it. It is passed on to the
-/// caller, so only our own threads are given it, and outsiders, who are refused anyway.
-pub const LEAVES_THE_ENTRY: Errno = Errno::ENOMEM;
 /// After an exchange, a lookup does not show which of the two entries it is checking. So an exchange
 /// waits this long, with its parents closed, for the lookups of walks that are already inside.
 pub const LAST_CHECKS: Duration = Duration::from_millis(1);

@@ -70,6 +70,10 @@ impl<F: Operations> Names<F> {
         if found.value.links == 0 {
             return Err(Error::Stale.into());
         }
+        // A directory is given its name.
+        if found.value.parent.is_none() {
+            self.metadata.follower.note_found_by_handle(found.value.inode);
+        }
         self.gate.admit_unseen(&mut found.value);
         self.paths.drop_reply_if_count_is_falling(found.value.inode);
         call.reply(&self.entry(call, &found.value, Duration::ZERO))

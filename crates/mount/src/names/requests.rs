@@ -9,12 +9,12 @@ use glockworks_fuse::abi::{
     DirectoryEntryOut, EntryOut, MakeDirectoryIn, MakeNodeIn, TransferIn, opcode,
 };
 use glockworks_fuse::inodes::has_type;
+use glockworks_machine::LEAVES_THE_ENTRY;
 use glockworks_runtime::timeout;
 use nix::errno::Errno;
 use zerocopy::IntoBytes;
 
 use super::Names;
-use super::entries::LEAVES_THE_ENTRY;
 use super::file_handles::fail_if_by_handle;
 use super::pairs::Trail;
 use crate::admission::deadlines::in_time;

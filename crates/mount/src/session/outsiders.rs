@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use glockworks_fs::interface::Operations;
 use glockworks_fuse::abi::{InHeader, opcode};
+use glockworks_machine::LEAVES_THE_ENTRY;
 use glockworks_runtime::now;
 use nix::errno::Errno;
 
 use super::Session;
 use crate::callers::call::Call;
-use crate::names::entries::LEAVES_THE_ENTRY;
 
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(60);
 
