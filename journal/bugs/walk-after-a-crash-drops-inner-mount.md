@@ -17,7 +17,8 @@ A lookup that the crash fails makes the kernel unmount what is beneath the name.
 
 ## The fix
 
-A thread of each node follows the mount table, and keeps the places in a file beside its other records. It writes only while the connection lives, so it sees the operator's unmounts but not those that a crash causes. The next node seals these places and those that are still in the table. The file stays as it is until that is done, so a second crash loses nothing.
+The supervisor now fails such a lookup with [an error that spares the mount](outage-drops-mounts-inside-the-volume.md). That is not enough if it dies too, or the mount is aborted.
+So a thread of each node follows the mount table, and keeps the places in a file beside its other records. It writes only while the connection lives, so it sees the operator's unmounts but not those that a crash causes. The next node seals these places and those that are still in the table. The file stays as it is until that is done, so a second crash loses nothing.
 A place is opened one name at a time.
 
 A mount that is under 0.1 s old, or whose folder was renamed in the last second, depends on the table alone.
