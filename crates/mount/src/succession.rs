@@ -18,7 +18,6 @@ use nix::errno::Errno;
 use tokio::sync::oneshot;
 
 use crate::Restrictions;
-use crate::durability::exposure::path_of;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
@@ -50,12 +49,12 @@ pub struct Succession {
 impl Succession {
     pub async fn begin(mount_point: &Path, is_restart: bool) -> io::Result<Self> {
         // The record may lag, and an earlier release kept none.
-        let (_, listed) = inner_mounts::places_in(mount_point)?.unwrap_or_default();
+        let listed = inner_mounts::places_in(mount_point)?;
         let predecessor = dead_predecessor(mount_point).await?;
-        let record = Record(path_of(mount_point, "mounts"));
+        let record = Record::at(mount_point);
         Ok(Self {
             mount_point: mount_point.into(),
-            inner_mounts: Cell::new(&listed | &record.read()),
+            inner_mounts: Cell::new(&listed | &record.places()),
             record,
             recording: Cell::new(None),
             predecessor,
@@ -98,13 +97,13 @@ impl Succession {
         device: Device,
     ) -> io::Result<Option<impl Future<Output = ()> + use<>>> {
         let (places, record) = (self.inner_mounts.take(), self.record.clone());
-        let (mount_point, has_any) = (self.mount_point.clone(), !places.is_empty());
+        let has_any = !places.is_empty();
         let ((stop, recording), (sealing, sealed)) = (io::pipe()?, oneshot::channel::<()>());
         self.recording.set(Some(recording));
         std::thread::Builder::new().name("mounts".into()).spawn(move || {
             places.iter().for_each(|place| seal(&mount, place));
             drop((mount, sealing));
-            if let Err(error) = record.keep(&mount_point, connection, &device, &stop) {
+            if let Err(error) = record.keep(connection, &device, &stop) {
                 tracing::warn!(%error, "no longer recording the mounts inside the volume");
             }
         })?;

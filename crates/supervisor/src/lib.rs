@@ -172,7 +172,7 @@ async fn supervise_over(
     let resort = LastResort { may_overlap: |_, _| true, end_the_mount };
     bell.clone().map(|it| it.stand_by(resort)).transpose()?;
     let linux = Linux::of_a_supervisor(device.clone(), LongPipe::as_long_as(&pipe)?)?;
-    let machine: Rc<dyn Machine> = Rc::new(linux);
+    let machine: Rc<dyn Machine> = Rc::new(linux.serving_at(mount_point));
     let mut board = Board::open(&file, Rc::clone(&machine))?;
     starvation::enter_loans_in(&file)?;
     board.doorstep.look_into(pipe.into())?;

@@ -22,8 +22,9 @@ use rustix::mount::{
     fsconfig_set_string, fsmount, move_mount,
 };
 
-use super::mount_table::{describe, is_ours, lines_in, parse_device, stack_at, unescape};
+use super::mount_table::{describe, lines_in, parse_device, stack_at, unescape};
 use super::procfs;
+use super::run_folder::path_of;
 
 /// What the mount table shows as the device of such a mount.
 const SOURCE: &str = "lost-in-a-restart";
@@ -35,14 +36,12 @@ const LOOK_FOR_RENAMES: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 /// From a mount's root. Those inside them are not listed.
 pub type Places = BTreeSet<PathBuf>;
 
-/// The connection of the topmost mount at `mount_point`, and the places in it. `None` if that is not ours.
-pub fn places_in(mount_point: &Path) -> io::Result<Option<(u64, Places)>> {
+/// Those in the topmost mount at `mount_point`, if that is ours.
+pub fn places_in(mount_point: &Path) -> io::Result<Places> {
     let table = procfs::read("self/mountinfo")?;
     let lines = lines_in(&table);
-    Ok(stack_at(&lines, mount_point).first().and_then(|top| {
-        let connection = parse_device(&String::from_utf8_lossy(top[2]))?;
-        Some((connection, places_under(top, &lines).collect()))
-    }))
+    let top = stack_at(&lines, mount_point).into_iter().take(1);
+    Ok(top.flat_map(|it| places_under(it, &lines)).collect())
 }
 
 fn places_under(parent: &[&[u8]], lines: &[Vec<&[u8]>]) -> impl Iterator<Item = PathBuf> {
@@ -52,52 +51,43 @@ fn places_under(parent: &[&[u8]], lines: &[Vec<&[u8]>]) -> impl Iterator<Item = 
         .filter(|place: &PathBuf| !place.as_os_str().is_empty())
 }
 
-/// Whether something of this name is on the way to a mount inside any volume.
-pub fn is_on_the_way(name: &[u8]) -> io::Result<bool> {
-    let table = procfs::read("self/mountinfo")?;
-    let lines = lines_in(&table);
-    Ok(lines.iter().filter(|it| is_ours(it)).any(|volume| {
-        let bound_folder = PathBuf::from(unescape(volume[3]));
-        places_under(volume, &lines)
-            .any(|place| bound_folder.join(place).iter().any(|it| it.as_bytes() == name))
-    }))
+/// What is inside the mount of the node at a mount point, or was while that lived.
+///
+/// The table will not do. Once the node has died, any walk can take a mount out of it. And reading it
+/// waits for whoever is changing any table, which neither the event loop nor the supervisor may do.
+#[derive(Clone)]
+pub struct Record {
+    mount_point: PathBuf,
+    /// The files of the places, and of the names on the way to a mount through any bind.
+    paths: [PathBuf; 2],
 }
 
-/// The places as they were while the last node at a mount point lived. Once it has died, any walk can
-/// take a mount out of the table.
-#[derive(Clone)]
-pub struct Record(pub PathBuf);
-
 impl Record {
-    pub fn read(&self) -> Places {
-        let bytes = fs::read(&self.0).unwrap_or_default();
-        let places = bytes.split(|&byte| byte == 0).filter(|it| !it.is_empty());
-        places.map(|it| OsStr::from_bytes(it).into()).collect()
+    pub fn at(mount_point: &Path) -> Self {
+        let paths = ["mounts", "ways"].map(|kind| path_of(mount_point, kind));
+        Self { mount_point: mount_point.into(), paths }
+    }
+
+    pub fn places(&self) -> Places {
+        read(&self.paths[0])
+    }
+
+    pub fn is_on_the_way(&self, name: &[u8]) -> bool {
+        read(&self.paths[1]).contains(Path::new(OsStr::from_bytes(name)))
     }
 
     /// Blocks until the other end of `stop` is closed.
-    pub fn keep(
-        &self,
-        mount_point: &Path,
-        connection: u64,
-        device: &Device,
-        stop: &PipeReader,
-    ) -> io::Result<()> {
+    pub fn keep(&self, connection: u64, device: &Device, stop: &PipeReader) -> io::Result<()> {
         let table = procfs::open("self/mountinfo")?;
-        let mut written = self.read();
         loop {
             // Asked last, since an abort lets walks take them away too.
-            let is_live = |(top, _): &(u64, _)| *top == connection && device.is_connected();
-            let places = places_in(mount_point)?.filter(is_live).map(|(_, places)| places);
-            let has_any = places.as_ref().is_some_and(|it| !it.is_empty());
-            if let Some(places) = places.filter(|it| *it != written) {
-                match self.write(&places) {
-                    Ok(()) => written = places,
-                    Err(error) => {
-                        tracing::warn!(%error, "cannot record the mounts inside the volume")
-                    }
+            let found = self.find(connection)?.filter(|_| device.is_connected());
+            for (path, list) in self.paths.iter().zip(found.iter().flatten()) {
+                if let Err(error) = update(path, list) {
+                    tracing::warn!(%error, ?path, "cannot record the mounts inside the volume");
                 }
             }
+            let has_any = found.is_some_and(|[_, names]| !names.is_empty());
             let mut news = [PollFd::new(stop, PollFlags::IN), PollFd::new(&table, PollFlags::PRI)];
             let _or_interrupted = poll(&mut news, has_any.then_some(&LOOK_FOR_RENAMES));
             if !news[0].revents().is_empty() {
@@ -107,14 +97,37 @@ impl Record {
         }
     }
 
-    fn write(&self, places: &Places) -> io::Result<()> {
-        let draft = self.0.with_added_extension("new");
-        fs::write(
-            &draft,
-            Vec::from_iter(places.iter().map(|it| it.as_os_str().as_bytes())).join(&0),
-        )?;
-        fs::rename(draft, &self.0)
+    /// `None` if the mount point, and so the record, is no longer this connection's.
+    fn find(&self, connection: u64) -> io::Result<Option<[BTreeSet<PathBuf>; 2]>> {
+        let table = procfs::read("self/mountinfo")?;
+        let lines = lines_in(&table);
+        let is_ours =
+            |it: &[&[u8]]| parse_device(&String::from_utf8_lossy(it[2])) == Some(connection);
+        let mut names = BTreeSet::new();
+        for bind in lines.iter().filter(|it| is_ours(it)) {
+            for place in places_under(bind, &lines) {
+                let way = Path::new(&unescape(bind[3])).join(place);
+                names.extend(way.iter().map(PathBuf::from));
+            }
+        }
+        let top = stack_at(&lines, &self.mount_point).into_iter().next().filter(|it| is_ours(it));
+        Ok(top.map(|top| [places_under(top, &lines).collect(), names]))
     }
+}
+
+fn read(path: &Path) -> BTreeSet<PathBuf> {
+    let bytes = fs::read(path).unwrap_or_default();
+    let list = bytes.split(|&byte| byte == 0).filter(|it| !it.is_empty());
+    list.map(|it| OsStr::from_bytes(it).into()).collect()
+}
+
+fn update(path: &Path, list: &BTreeSet<PathBuf>) -> io::Result<()> {
+    if read(path) == *list {
+        return Ok(());
+    }
+    let draft = path.with_added_extension("new");
+    fs::write(&draft, Vec::from_iter(list.iter().map(|it| it.as_os_str().as_bytes())).join(&0))?;
+    fs::rename(draft, path)
 }
 
 /// Has every call at or beneath `place` give `ENOTCONN`, until it is unmounted or covered. Returns false

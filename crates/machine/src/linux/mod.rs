@@ -22,6 +22,7 @@ pub mod own_mount;
 pub mod procfs;
 pub mod quiet;
 pub mod regions;
+pub mod run_folder;
 pub mod server_group;
 mod shelves;
 pub mod stakes;

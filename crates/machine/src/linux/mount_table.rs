@@ -330,11 +330,8 @@ pub(super) fn stack_at<'a>(lines: &'a [Vec<&'a [u8]>], path: &Path) -> Vec<&'a [
     let (own, parent) = (0, 1);
     let topmost = mounts.iter().find(|it| !mounts.iter().any(|other| other[parent] == it[own]));
     let stack = std::iter::successors(topmost, |it| mounts.iter().find(|by| by[own] == it[parent]));
-    stack.map(|&fields| fields.as_slice()).take_while(|fields| is_ours(fields)).collect()
-}
-
-pub(super) fn is_ours(fields: &[&[u8]]) -> bool {
-    TYPES.iter().any(|name| fields.contains(&name.as_bytes()))
+    let is_ours = |fields: &&[&[u8]]| TYPES.iter().any(|name| fields.contains(&name.as_bytes()));
+    stack.map(|&fields| fields.as_slice()).take_while(is_ours).collect()
 }
 
 /// Keeps a mount in being, in the tree or out of it.

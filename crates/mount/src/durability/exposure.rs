@@ -18,17 +18,17 @@ use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read, Seek, Write};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use glockworks_cluster::Incarnation;
 use glockworks_fs::interface::InodeId;
 use glockworks_machine::linux::procfs::{self, Unseen};
+pub use glockworks_machine::linux::run_folder::{FOLDER, path_of};
 
 use super::at_risk::{AtRisk, AuthorSlots, InodeSlots, PUBLISHER};
 
-pub const FOLDER: &str = "/run/glockworks";
 const EXPOSED: u64 = 0;
 const SAFE: u64 = 1;
 /// A mount point's files, in the order in which they are replaced.
@@ -88,17 +88,6 @@ impl Predecessor {
         };
         self.mark.metadata().is_ok_and(|it| it.len() == SAFE) && self.lists.iter().all(is_empty)
     }
-}
-
-/// Containers may share the folder. A namespace's number is used again, but not with the same start.
-pub fn path_of(mount_point: &Path, kind: &str) -> PathBuf {
-    let namespace =
-        procfs::open("self/ns/pid").and_then(|it| it.metadata()).map_or(0, |it| it.ino());
-    let start = procfs::birth_of(1).map(|ticks| ticks.to_string()).unwrap_or_default();
-    // The next daemon may be of another version, so no library's hash will do.
-    let mix = |hash: u64, &byte: &u8| hash.wrapping_mul(1_000_003) ^ u64::from(byte);
-    let place = mount_point.as_os_str().as_bytes().iter().fold(0, mix);
-    Path::new(FOLDER).join(format!("{namespace}-{start}-{place:x}.{kind}"))
 }
 
 pub fn make_anew(path: &Path, otherwise: &str) -> Option<File> {
