@@ -80,21 +80,27 @@ impl Record {
     pub fn keep(&self, connection: u64, device: &Device, stop: &PipeReader) -> io::Result<()> {
         let table = procfs::open("self/mountinfo")?;
         loop {
-            // Asked last, since an abort lets walks take them away too.
-            let found = self.find(connection)?.filter(|_| device.is_connected());
-            for (path, list) in self.paths.iter().zip(found.iter().flatten()) {
-                if let Err(error) = update(path, list) {
-                    tracing::warn!(%error, ?path, "cannot record the mounts inside the volume");
-                }
-            }
-            let has_any = found.is_some_and(|[_, names]| !names.is_empty());
+            let must_look_again = self.renew(connection, device).unwrap_or_else(|error| {
+                tracing::warn!(%error, "cannot record the mounts inside the volume yet");
+                true
+            });
             let mut news = [PollFd::new(stop, PollFlags::IN), PollFd::new(&table, PollFlags::PRI)];
-            let _or_interrupted = poll(&mut news, has_any.then_some(&LOOK_FOR_RENAMES));
+            let _or_interrupted = poll(&mut news, must_look_again.then_some(&LOOK_FOR_RENAMES));
             if !news[0].revents().is_empty() {
                 return Ok(());
             }
             std::thread::sleep(REST);
         }
+    }
+
+    /// Returns whether there are any.
+    fn renew(&self, connection: u64, device: &Device) -> io::Result<bool> {
+        // Asked last, since an abort lets walks take them away too.
+        let Some(lists) = self.find(connection)?.filter(|_| device.is_connected()) else {
+            return Ok(false);
+        };
+        self.paths.iter().zip(&lists).try_for_each(|(path, list)| update(path, list))?;
+        Ok(lists.iter().any(|it| !it.is_empty()))
     }
 
     /// `None` if the mount point, and so the record, is no longer this connection's.
