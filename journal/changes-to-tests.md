@@ -1704,3 +1704,7 @@ With [syncs that wait for the masters' notes](noting-the-disks-marks.md). No sec
 - `waiting-node-refuses-right-disk` had its node wait because the folder was a copy, which no longer makes it wait. It now waits because two masters are away.
 
 - `full-btrfs-aborts-store` and `snapshot-shares-stores-reserve` have a host of 1 GiB, since [their first 300 MiB need not fit in 700](bugs/btrfs-store-refuses-for-a-moment.md). Both fill it afterwards, as before. The first now asserts that, and the second no longer tries a refused write again.
+With [the refusal of watchdogs that reset nothing](bugs/watchdog-that-cannot-reset-is-proof.md), checked by a second model.
+
+- The mock watchdog now answers the request for its abilities, as every real one does. No check has changed, so its scripts are as strict as before.
+- `watchdog-that-cannot-reset-is-proof` gave IPMI's device an option that Linux's does not declare, and so missed that it was always refused. It keeps its cases, and has two more.
