@@ -685,6 +685,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A device that returns after a growth is taken for another](bugs/grown-device-is-never-reopened.md)
 - [A fenced mount goes on writing a folder that has been handed over](bugs/hand-over-misses-a-fenced-mount.md)
 - [A deleted file's handle fitted a new file once in 4 million uses of its sector](bugs/handle-names-another-file.md)
+- [A deleted file was freed though `O_PATH` held it by its handle](bugs/handles-path-descriptor-loses-deleted-file.md)
 - [A shutdown's `SIGHUP` kills a node that was mounted by hand](bugs/hangup-kills-node.md)
 - [After `umount -l`, or once etcd has lost its data, sound machines can be switched off](bugs/healthy-machine-loses-power.md)
 - [Writeback waited behind reads that the daemon held](bugs/held-writeback-may-wait.md)
@@ -867,6 +868,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A job's `close` committed nothing if its worker had written the file](bugs/openers-close-commits-nothing.md)
 - [A node failed its calls for a thread that was waiting on another node's mount](bugs/other-mounts-caller-fails-calls.md)
 - [Another node's rename published a file whose write was lost](bugs/other-node-publishes-lost-write.md)
+- [A long outage unmounted what was mounted inside the volume](bugs/outage-drops-mounts-inside-the-volume.md)
 - [A locked file's mapper died in an outage of the masters](bugs/outage-kills-locked-mapper.md)
 - [A hole that was mapped in an outage of the masters had no room](bugs/outage-leaves-hole-without-room.md)
 - [In an outage of over 25 s, a file handle gives `ESTALE` though its file has a name](bugs/outage-makes-handle-stale.md)
@@ -1184,6 +1186,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node that has waited on a copy calls the right disk an old copy](bugs/waiting-node-refuses-right-disk.md)
 - [A node that woke during a repair stopped that repair](bugs/waking-node-stops-repair.md)
 - [SQLite's WAL mode lets a second node in beside a reader who cannot write, and a crash then loses commits](bugs/wal-viewer-lets-second-node-in.md)
+- [A restart missed the inner mounts that jobs were using, and hung on a deep one](bugs/walk-after-a-crash-drops-inner-mount.md)
 - [A walk found a name that another node had renamed, beside a starved thread](bugs/walk-passes-late-guard.md)
 - [A watchdog that would reset nothing counted as proof](bugs/watchdog-that-cannot-reset-is-proof.md)
 - [A file that only a watch kept in the kernel missed its new owner and list](bugs/watched-file-keeps-old-owner.md)
