@@ -1707,3 +1707,8 @@ With [the fixes for damage](bugs/write-on-rot-fences-its-node.md). No second rea
 
 - `rotten-sector-cannot-be-rewritten` demanded that new bytes over one rotten sector succeed, which is [how a changed neighbour got a good sum](bugs/mended-sector-blesses-its-neighbour.md). It now demands that a write and a punch which put back the old bytes succeed, that new bytes give `EIO`, and that a whole block of them succeeds.
 - `whole-rewrite-cannot-mend-damage` differs from the tester's script. It writes new bytes, and requires full counts and a clean scrub.
+- `full-btrfs-aborts-store` and `snapshot-shares-stores-reserve` have a host of 1 GiB, since [their first 300 MiB need not fit in 700](bugs/btrfs-store-refuses-for-a-moment.md). Both fill it afterwards, as before. The first now asserts that, and the second no longer tries a refused write again.
+With [the refusal of watchdogs that reset nothing](bugs/watchdog-that-cannot-reset-is-proof.md), checked by a second model.
+
+- The mock watchdog now answers the request for its abilities, as every real one does. No check has changed, so its scripts are as strict as before.
+- `watchdog-that-cannot-reset-is-proof` gave IPMI's device an option that Linux's does not declare, and so missed that it was always refused. It keeps its cases, and has two more.
