@@ -97,15 +97,23 @@ impl Shares {
         data: Bytes,
         appends: bool,
     ) -> Result<(Bytes, Option<OwnedSemaphorePermit>), Errno> {
-        let page = PAGE_BYTES as usize;
-        if user == 0 || data.len() <= page {
-            return Ok((data, None));
+        match self.admit_whole(user, data.len() as u64) {
+            Ok(room) => Ok((data, room)),
+            Err(error) if appends => Err(error),
+            Err(_) => Ok((Bytes::copy_from_slice(&data[..PAGE_BYTES as usize]), None)),
         }
-        match self.room_of(user).try_acquire_many_owned(data.len() as u32) {
-            Ok(room) => Ok((data, Some(room))),
-            Err(_) if appends => Err(Errno::ENOMEM),
-            Err(_) => Ok((Bytes::copy_from_slice(&data[..page]), None)),
+    }
+
+    /// Takes room for this many bytes of a write, if its user has that now.
+    pub fn admit_whole(
+        &self,
+        user: u32,
+        length: u64,
+    ) -> Result<Option<OwnedSemaphorePermit>, Errno> {
+        if user == 0 || length <= PAGE_BYTES {
+            return Ok(None);
         }
+        self.room_of(user).try_acquire_many_owned(length as u32).map(Some).or(Err(Errno::ENOMEM))
     }
 
     /// Runs `fill` until its room is needed, or its thread has moved on and it is `in_the_way`.

@@ -6,14 +6,14 @@
 //! written only where the one before it ended. If it is refused, the call is a short write.
 //!
 //! An append of up to 1 MiB needs none of that if its buffer can be read. All of it is then written with
-//! its first piece, in one transaction, so that no crash can tear it.
+//! its first piece, in one transaction, so that no crash can tear it. It keeps the lock all the same,
+//! since the answer to a later piece would undo another node's truncate in the kernel.
 
 use std::any::Any;
 use std::cell::RefCell;
 use std::hash::BuildHasher;
 use std::rc::Rc;
 
-use bytes::Bytes;
 use glockworks_fs::interface::Stay;
 use rustc_hash::FxBuildHasher;
 
@@ -50,8 +50,19 @@ pub struct Unfinished {
     /// The thread's count. It is not read for a plain write at the end, until one has raced.
     pub call: Option<u64>,
     pub rest: Option<Rest>,
-    /// The call's bytes that the file has already, and that the kernel has yet to send.
-    pub ahead: Bytes,
+}
+
+impl Unfinished {
+    /// Whether the file has bytes of this thread's call that the kernel has yet to send.
+    pub fn is_ahead_of(&self, thread: u32) -> bool {
+        self.thread == thread && self.rest.as_ref().is_some_and(|it| it.is_written)
+    }
+
+    pub fn has_written(&self, thread: u32, offset: u64, length: u64) -> bool {
+        self.is_ahead_of(thread)
+            && self.next == offset
+            && self.rest.as_ref().is_some_and(|it| length <= it.bytes)
+    }
 }
 
 /// The threads whose appends were cut short by a piece that may have landed all the same. The kernel
@@ -73,7 +84,15 @@ impl Cut {
 /// What is yet to come of an append that keeps the file's lock, so as not to end short.
 pub struct Rest {
     pub bytes: u64,
+    /// The file has them already.
+    pub is_written: bool,
     pub _kept: Kept,
+}
+
+impl Rest {
+    pub fn after(self, length: u64) -> Option<Self> {
+        (self.bytes > length).then(|| Self { bytes: self.bytes - length, ..self })
+    }
 }
 
 /// Keeps a file's lock from other nodes until it is dropped.

@@ -370,6 +370,10 @@ impl Handles {
         self.files.get(&inode).is_some_and(|file| file.last_write_back > count)
     }
 
+    pub fn unfinished_append(&self, inode: InodeId) -> Option<&Unfinished> {
+        self.files.get(&inode)?.append.as_ref()
+    }
+
     pub fn replace_append(
         &mut self,
         inode: InodeId,

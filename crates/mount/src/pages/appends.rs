@@ -13,7 +13,7 @@
 //! An entry of a submission queue may be another write's, so it never makes a write append, nor puts
 //! one over other bytes. A write that stays in doubt is done only if the file ends at its offset.
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use futures::future::OptionFuture;
 use glockworks_fs::interface::{Error, InodeId, Operations, WriteAt};
 use glockworks_runtime::timeout;
@@ -31,7 +31,7 @@ use crate::handles::long_appends::{Rest, SEGMENTS_IN_A_PIECE, Unfinished, WRITTE
 /// The kernel's function for `write`.
 const PLAIN_WRITE: &str = "ksys_write";
 const COPY: &str = "vfs_copy_file_range";
-/// An append of up to this much is written at once, or keeps the lock from piece to piece. A longer one gives way to others.
+/// An append of up to this much is written at once, and keeps the lock from piece to piece. A longer one gives way to others.
 const WHOLE_APPEND_BYTES: u64 = 1 << 20;
 
 pub struct Write {
@@ -41,6 +41,8 @@ pub struct Write {
     pub is_direct: bool,
     pub is_cached: bool,
     pub drop_privileges: bool,
+    /// Its user had no room for all of the request, so it is its call's last.
+    pub is_cut_short: bool,
 }
 
 impl Write {
@@ -57,12 +59,11 @@ pub struct Placed {
 }
 
 /// What a write leaves behind if it is not answered with success.
-#[derive(Default)]
 pub struct Traces {
     /// The file has its bytes, up to here.
     pub end: Option<u64>,
     /// The file may have them, and the kernel will report the call's earlier pieces in place of the error.
-    hides_its_error: bool,
+    pub hides_its_error: bool,
 }
 
 fn is_certain(intents: &[Intent]) -> bool {
@@ -74,7 +75,7 @@ fn length_to_keep_whole(write: &Write, intents: &[Intent]) -> Option<u64> {
     let direction = write.piece().direction;
     let lengths = intents.iter().map(|it| it.length.filter(|_| it.appends(direction)));
     let goes_on = write.data.len() as u64 + 1..=WHOLE_APPEND_BYTES;
-    lengths.min().flatten().filter(|it| goes_on.contains(it))
+    lengths.min().flatten().filter(|it| goes_on.contains(it) && !write.is_cut_short)
 }
 
 impl<F: Operations> FileData<F> {
@@ -89,8 +90,8 @@ impl<F: Operations> FileData<F> {
         let (inode, thread, offset) = (call.inode, call.thread(), write.offset);
         let previous = self.files.handles.borrow_mut().replace_append(inode, None);
         let previous = match previous {
-            Some(begun) if begun.thread == thread && !begun.ahead.is_empty() => {
-                return self.pass_written_piece(inode, write, begun, traces);
+            Some(begun) if begun.is_ahead_of(thread) => {
+                return self.pass_written_piece(inode, write, begun);
             }
             previous => previous,
         };
@@ -137,7 +138,7 @@ impl<F: Operations> FileData<F> {
             (false, false) => Some(WriteAt::Offset(offset)),
             (false, true) => None,
         };
-        let (mut count, mut rest, mut whole) = (None, None, None);
+        let (mut count, mut rest) = (None, None);
         let placed = match OptionFuture::from(at.map(|at| self.write_at(inode, at, write))).await {
             // That call has no flags and one segment, so a short piece is the whole of it.
             None | Some(Err(Error::Misplaced))
@@ -161,14 +162,16 @@ impl<F: Operations> FileData<F> {
                     previous = previous
                         .filter(|it| it.call.zip(count).is_none_or(|(one, other)| one == other));
                 }
+                let mut whole = None;
+                let _room;
                 if previous.is_none()
                     && let Some(bytes) = length_to_keep_whole(write, &intents)
                 {
-                    whole = Box::pin(self.gather_append(call, write)).await;
-                    if whole.is_none() {
-                        let keeper = Box::pin(self.cx.filesystem.keep_file(inode)).await?;
-                        rest = Some(Rest { bytes, _kept: self.keep_for_a_while(keeper) });
-                    }
+                    _room = self.cx.shares.admit_whole(call.request.header.user, bytes - length)?;
+                    whole = Box::pin(self.gather_append(call, write, &intents)).await;
+                    let keeper = Box::pin(self.cx.filesystem.keep_file(inode)).await?;
+                    let _kept = self.keep_for_a_while(keeper);
+                    rest = Some(Rest { bytes, is_written: whole.is_some(), _kept });
                 }
                 traces.hides_its_error = previous.is_some() && is_certain(&intents);
                 let end = previous
@@ -192,25 +195,24 @@ impl<F: Operations> FileData<F> {
             Some(placed) => placed?,
         };
         let (next, end) = (offset + length, placed.offset + length);
-        let ahead = whole.map(|it| it.data.slice(write.data.len()..)).unwrap_or_default();
-        if !ahead.is_empty() {
+        let ahead = rest.as_ref().filter(|it| it.is_written).map(|it| placed.offset + it.bytes);
+        if let Some(true_end) = ahead {
             // The kernel counts only the pieces that it sends, and its caller may be killed before the next.
-            let true_end = end + ahead.len() as u64;
             traces.end = Some(true_end);
             self.sizes.follow_size(inode, true_end).await;
         }
-        if may_go_on && placed.may_be_an_append || !ahead.is_empty() {
-            let rest = rest.or(previous.and_then(|it| it.rest)).filter(|it| it.bytes > length);
-            let rest = rest.map(|it| Rest { bytes: it.bytes - length, ..it });
-            let unfinished = Unfinished { thread, next, end, call: count, rest, ahead };
+        if may_go_on && placed.may_be_an_append || ahead.is_some() {
+            let rest = rest.or(previous.and_then(|it| it.rest)).and_then(|it| it.after(length));
+            let unfinished = Unfinished { thread, next, end, call: count, rest };
             self.files.handles.borrow_mut().replace_append(inode, Some(unfinished));
         }
         Ok(placed)
     }
 
-    /// For the first piece of a call. Returns all of it, unless its buffer is slow or cannot be read.
-    async fn gather_append(&self, call: &Call, write: &Write) -> Option<Write> {
-        let read = self.gateway.callers.append_behind(call, write.piece(), WHOLE_APPEND_BYTES);
+    /// For the first piece of a call. Returns all of it, if that very call is known, and its buffer can be read soon.
+    async fn gather_append(&self, call: &Call, write: &Write, intents: &[Intent]) -> Option<Write> {
+        let [intent @ Intent { proof: Proof::Certain, .. }] = intents else { return None };
+        let read = self.gateway.callers.append_behind(call, write.piece(), intent.clone());
         let data = Bytes::from(timeout(LONGEST_KEEPING, read).await.ok()??);
         data.starts_with(&write.data).then_some(Write { data, ..*write })
     }
@@ -221,28 +223,26 @@ impl<F: Operations> FileData<F> {
         &self,
         inode: InodeId,
         write: &Write,
-        mut begun: Unfinished,
-        traces: &mut Traces,
+        begun: Unfinished,
     ) -> Outcome<Placed> {
-        let (offset, length) = (begun.end, write.data.len());
-        if begun.next != write.offset || length > begun.ahead.len() {
+        let (offset, length) = (begun.end, write.data.len() as u64);
+        if !begun.has_written(begun.thread, write.offset, length) {
             return Err(Errno::EIO.into());
         }
-        traces.hides_its_error = true;
-        begun.ahead.advance(length);
-        (begun.next, begun.end) = (begun.next + length as u64, begun.end + length as u64);
-        let unfinished = Some(begun).filter(|it| !it.ahead.is_empty());
+        let (next, end) = (begun.next + length, begun.end + length);
+        let rest = begun.rest.and_then(|it| it.after(length));
+        let unfinished = rest.is_some().then_some(Unfinished { next, end, rest, ..begun });
         self.files.handles.borrow_mut().replace_append(inode, unfinished);
         Ok(Placed { offset, may_be_an_append: true })
     }
 
     /// For a write that has failed or been dropped. The kernel takes it to have written nothing.
     pub(super) fn note_failed_write(&self, inode: InodeId, thread: u32, traces: Traces) {
-        if let Some(end) = traces.end {
+        if traces.end.is_some() || traces.hides_its_error {
             self.files.handles.borrow_mut().replace_append(inode, None);
-            if end > self.sizes.size_bounds(inode).floor {
-                self.cx.filesystem.note_unanswered_growth(inode, end);
-            }
+        }
+        if let Some(end) = traces.end.filter(|&it| it > self.sizes.size_bounds(inode).floor) {
+            self.cx.filesystem.note_unanswered_growth(inode, end);
         }
         if traces.hides_its_error
             && let Some(cut) = self.files.handles.borrow_mut().cut(inode)

@@ -374,18 +374,17 @@ impl Callers {
         self.look_into(call, arguments, piece, extent).await
     }
 
-    /// The bytes of the plain call that has sent this first piece, if the kernel is to append them all,
-    /// and they are no more than `most`.
+    /// All the bytes of the append that has sent this first piece, if the kernel is to send them all.
     pub(crate) async fn append_behind(
         &self,
         call: &Call,
         piece: Piece,
-        most: u64,
+        intent: Intent,
     ) -> Option<Vec<u8>> {
         let arguments = call.arguments(piece.direction).await.ok()?;
-        let Shape::Transfer(intent) = arguments.shape(piece.direction) else { return None };
         let read = async move |Look { process, piece, .. }: &Look| {
-            let buffers = intent.buffers_in(process).await.filter(|it| length_of(it) <= most)?;
+            let buffers = intent.buffers_in(process).await;
+            let buffers = buffers.filter(|it| Some(length_of(it)) == intent.length)?;
             let bytes = process.worker.copy_buffers(process.thread, buffers).await?;
             // The kernel cuts a call down to this limit, and no request shows that.
             let limit = process.largest_file().await?;
