@@ -20,6 +20,7 @@ use smallvec::SmallVec;
 
 use super::risks::{Change, MOST_AUTHORS};
 use super::slots::Slots;
+use crate::metadata::changes::Name;
 
 pub type InodeSlots = Slots<1>;
 /// An inode and a thread.
@@ -53,6 +54,8 @@ struct Listed {
     has_untold_loss: bool,
     /// Each thread with its slot, oldest first.
     authors: SmallVec<[(u32, usize); 1]>,
+    /// Where this node made the file. The next daemon does not learn that.
+    made_at: Option<Rc<Name>>,
 }
 
 impl AtRisk {
@@ -86,6 +89,22 @@ impl AtRisk {
             }
             Ok(())
         })
+    }
+
+    /// Only a file that is listed keeps it.
+    pub fn note_origin(&self, inode: InodeId, made_at: Option<Rc<Name>>) {
+        if let Some(list) = self.list.borrow_mut().as_mut() {
+            list.listed.entry(inode).and_modify(|it| it.made_at = made_at);
+        }
+    }
+
+    /// The files whose [`PUBLISHER`] has yet to be told, of those that were made in such a folder.
+    pub fn incomplete_in(&self, is_such: impl Fn(InodeId) -> bool) -> Vec<(InodeId, Rc<Name>)> {
+        let list = self.list.borrow();
+        let Some(List { listed, owed, .. }) = list.as_ref() else { return Vec::new() };
+        let files = owed.keys().filter(|it| it.1 == PUBLISHER).map(|it| it.0);
+        let made = files.filter_map(|file| Some((file, listed.get(&file)?.made_at.clone()?)));
+        made.filter(|(_, made_at)| is_such(made_at.0)).collect()
     }
 
     /// Call before a writable page is delivered.
@@ -197,7 +216,13 @@ impl List {
             Entry::Vacant(entry) => {
                 let (slot, (on_the_way, authors)) =
                     (self.inodes.add([inode.0])?, Default::default());
-                entry.insert(Listed { slot, on_the_way, has_untold_loss: false, authors })
+                entry.insert(Listed {
+                    slot,
+                    on_the_way,
+                    has_untold_loss: false,
+                    authors,
+                    made_at: None,
+                })
             }
         })
     }

@@ -3,6 +3,7 @@
 use std::any::Any;
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use glockworks_fs::interface::InodeId;
@@ -20,6 +21,7 @@ use super::long_appends::{Cut, LongWrite, Refused, Unfinished};
 use super::losses::HeardLosses;
 use super::programs::Claim;
 use crate::durability::HandleNumbers;
+use crate::metadata::changes::Name;
 
 /// For each user but root. An open file keeps about 2 KiB of the daemon's memory in use.
 const MOST_HANDLES: usize = 1 << 17;
@@ -121,6 +123,8 @@ pub(super) struct OpenFile {
     long_write: Option<LongWrite>,
     refused: Refused,
     cut: Cut,
+    /// If one of its opens here has made it, and it has not been removed here.
+    made_at: Option<Rc<Name>>,
     pub(super) losses: HeardLosses,
     pub(super) is_written_here: bool,
 
@@ -315,6 +319,14 @@ impl Handles {
 
     pub fn note_creation(&mut self, handle: u64) {
         self.handles.entry(handle).and_modify(|it| it.has_created = true);
+    }
+
+    pub fn note_origin(&mut self, inode: InodeId, made_at: Option<Rc<Name>>) {
+        self.files.entry(inode).and_modify(|it| it.made_at = made_at);
+    }
+
+    pub fn origin_of(&self, inode: InodeId) -> Option<Rc<Name>> {
+        self.files.get(&inode)?.made_at.clone()
     }
 
     /// For a change other than a write, whose request names no table of descriptors.

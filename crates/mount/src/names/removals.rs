@@ -83,14 +83,10 @@ impl<F: Operations> Names<F> {
         }
         if self.pages.at_risk.owes_anybody() {
             let moving = [from].into_iter().chain((mode == RenameMode::Exchange).then_some(to));
-            for (directory, name) in moving {
-                // Any other failure is the rename's to report.
-                match Box::pin(self.cx.filesystem.resolve(directory, name)).await {
-                    Ok(Some(inode)) => self.refuse_if_incomplete(inode)?,
-                    Err(error @ (Error::Unavailable(_) | Error::Fenced)) => {
-                        return Err(error.into());
-                    }
-                    Ok(None) | Err(_) => {}
+            for place in moving {
+                if let Some(Some(inode)) = Box::pin(self.resolve_if_able(place)).await? {
+                    self.refuse_if_incomplete(inode)?;
+                    Box::pin(self.refuse_if_it_holds_incomplete(inode)).await?;
                 }
             }
         }
@@ -205,6 +201,31 @@ impl<F: Operations> Names<F> {
         Ok(())
     }
 
+    /// A folder's new name publishes all beneath it. One refusal tells of them all.
+    async fn refuse_if_it_holds_incomplete(&self, folder: InodeId) -> Outcome {
+        let tree = &self.metadata.names.tree;
+        if !tree.borrow().has(folder) {
+            return Ok(());
+        }
+        let mut incomplete = Vec::new();
+        let beneath = self.pages.at_risk.incomplete_in(|it| tree.borrow().encloses(folder, it));
+        for (file, made_at) in beneath {
+            // A free name was lost with the write. Another file there is the job's second try.
+            let found = self.resolve_if_able((made_at.0, &made_at.1)).await?;
+            incomplete.extend(found.filter(|it| it.is_none_or(|it| it == file)).map(|_| file));
+        }
+        let refusals = incomplete.into_iter().map(|file| self.refuse_if_incomplete(file));
+        Vec::from_iter(refusals).into_iter().collect()
+    }
+
+    /// Fails only in an outage. Any other failure gives `None`, and is the rename's to report.
+    async fn resolve_if_able(&self, (folder, name): Place<'_>) -> Outcome<Option<Option<InodeId>>> {
+        match self.cx.filesystem.resolve(folder, name).await {
+            Err(error @ (Error::Unavailable(_) | Error::Fenced)) => Err(error.into()),
+            found => Ok(found.ok()),
+        }
+    }
+
     /// For a call that has made its change, and needs nothing kept any more.
     async fn outwait_other_kernels(&self, call: &mut Call, directory: InodeId) -> Result<()> {
         self.paths.end_step(call);
@@ -307,9 +328,11 @@ impl<F: Operations> Names<F> {
         self.metadata.names.tree.borrow_mut().note_removal(place);
         unlinked.inspect(|unlinked| self.metadata.names.attributes_changed(unlinked.inode));
         unlinked.inspect(|unlinked| self.paths.walks.sightings.forget(place, unlinked.inode));
-        unlinked
-            .filter(|it| !it.has_other_names)
-            .inspect(|it| self.metadata.follower.note_end(it.inode));
+        if let Some(Unlinked { inode, .. }) = unlinked.filter(|it| !it.has_other_names) {
+            self.metadata.follower.note_end(inode);
+            self.files.handles.borrow_mut().note_origin(inode, None);
+            self.pages.at_risk.note_origin(inode, None);
+        }
         survivors(believed, unlinked).into_iter().for_each(|it| self.paths.recount(call, it));
     }
 }

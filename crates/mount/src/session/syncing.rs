@@ -259,6 +259,9 @@ impl<F: Operations> Session<F> {
                     for author in [thread].into_iter().chain(publisher) {
                         session.pages.at_risk.add_author(inode, author).or(Err(Errno::EIO))?;
                     }
+                    if let Some(made_at) = session.files.handles.borrow().origin_of(inode) {
+                        session.pages.at_risk.note_origin(inode, Some(made_at));
+                    }
                 }
             }
             Ok(())
