@@ -1696,7 +1696,7 @@ The only other change to tests in the last three commits (f36f6cda) adds two scr
 |---|---|
 | The tests' NFS clients send from a port under 1024 | The gateway now refuses others. No check has changed |
 | `nfs-writes-folder-that-is-not-published` differs from the tester's script | The gateway now refuses to start, so it requires that refusal, follows its advice, and makes the same check twice |
-| `lost-files-handle-gives-eio` makes its closed file with `mknod`, and `a_strangers_syncfs_does_not_use_up_the_error_of_a_program_whose_child_lost_a_change` truncates by path | Each must lose that change, and [a `close` now commits it](bugs/closed-truncate-comes-back.md). No check has changed |
+| `lost-files-handle-gives-eio` makes its closed file with `mknod`, and `a_strangers_syncfs_does_not_use_up_the_error_of_a_program_whose_child_lost_a_change` truncates by path | Each must lose that change, and [a `close` now commits it](bugs/closed-truncate-comes-back.md). No check has changed. A second model checked both: the old ones needed a closed change to be lost, and the new ones still assert the loss before they judge |
 With [syncs that wait for the masters' notes](noting-the-disks-marks.md). No second reader has checked these yet.
 
 - `sync-needs-a-master` demanded that a sync succeeds with no master, which is [the loss](bugs/unnoted-disk-goes-back-far.md) itself. `sync-waits-for-a-master` demands that a `close` still commits then, that one master ends the sync's wait, and that nobody is fenced.

@@ -44,3 +44,5 @@ Two tests lost a change that had been closed. Their verdicts are the same. `lost
 ## The test
 
 [`closed-truncate-comes-back`](../../tests/bugs/lost/closed-truncate-comes-back.py). The tester's script had all cases on one node, where the last `close` commits for all. Each now has its own crash.
+
+A second model attacked it with creates and attributes in a hot folder while one to four nodes were killed, and with a fencing before the `close` of nine kinds of change. It found nothing.

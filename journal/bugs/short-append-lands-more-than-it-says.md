@@ -27,3 +27,5 @@ No event. See [the options](../what-close-and-appends-confirm.md#true-counts).
 ## The test
 
 [`short-append-lands-more-than-it-says`](../../tests/bugs/wrong/short-append-lands-more-than-it-says.py) uses an outage, which shows it nearly every time. The tester's script fenced a node, which took up to twenty tries.
+
+A second model attacked it with a full share of waiting writes, and found [one more false count](refused-piece-doubles-append.md).
