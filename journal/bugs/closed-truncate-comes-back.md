@@ -46,3 +46,13 @@ Two tests lost a change that had been closed. Their verdicts are the same. `lost
 [`closed-truncate-comes-back`](../../tests/bugs/lost/closed-truncate-comes-back.py). The tester's script had all cases on one node, where the last `close` commits for all. Each now has its own crash.
 
 A second model attacked it with creates and attributes in a hot folder while one to four nodes were killed, and with a fencing before the `close` of nine kinds of change. It found nothing.
+
+It also set the tests that make many files beside 0.7.0, on four crowded cores. Each was run once. The times are within noise, and the counts at least 16% under their limits.
+
+| | 0.7.0 | Now |
+|---|---|---|
+| `task-counts-rise`: commits, lock requests and disk requests, whose limits are 7.0, 10.9 and 23 | 5.3, 8.1, 16.7 | 5.6, 9.1, 19.1 |
+| `rename-beside-truncate-stalls`: the longest rename, of 30 s | 3.1 s | 3.3 s |
+| `open-files-outgrow-memory-budget` | 143 s | 128 s |
+| The load of `shedding-after-a-masters-death-fences-node`, with 24,000 files: making and reading them | 13.8 s, 5.0 s | 13.5 s, 5.8 s |
+| The load of `fsx_with_mappings…`, with 3,000 calls | 36.1 s | 37.7 s |
