@@ -1692,6 +1692,10 @@ The only other change to tests in the last three commits (f36f6cda) adds two scr
 - For the same reason, `a_store_to_what_fallocate_has_set_aside_is_not_refused_by_a_quota` lets a load from a hole fail at a limit of 0. Its store and its sync must still succeed.
 - `ceph-stores-pass-full-ratio` brings its pages in before the pool fills, since a later fault may give `SIGBUS`. Its verdict is the same, and it is now the stores that wait, and not their first fault. `stores-under-snapshot-stop-node` accepts `SIGBUS`, and now reads back what was synced.
 - `a_failed_asynchronous_write_does_not_cut_off_other_nodes_appends` fills its volume in steps. One long `fallocate` could give up while there was still room, and the write then succeeded.
+
+A second model checked those four. The tests of quotas are stricter about stores, since they now read back each accepted one and bound the count. They are weaker in one way: a load through a writable mapping may fail at the limit. That follows from the design, since the kernel tells of no store to a page that it has.
+They no longer covered a reader with an `O_RDWR` handle, which [had broken](bugs/full-tree-fails-copies.md) and now has a script. The two scripts keep their verdicts. The last test keeps every check but that one `fallocate` fails, which its loops now imply.
+
 | Change | Why |
 |---|---|
 | The tests' NFS clients send from a port under 1024 | The gateway now refuses others. No check has changed |

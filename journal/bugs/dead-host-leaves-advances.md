@@ -22,3 +22,5 @@ A file that [never gets another host](last-holders-leave-advances.md) still keep
 ## The test
 
 [`dead-host-leaves-advances`](../../tests/bugs/wrong/dead-host-leaves-advances.py), unchanged.
+
+A second model read the fix and ran its script again, as it [attacked promised room](../promising-room.md#a-second-models-attack). It wrote no load for this bug alone.

@@ -22,3 +22,5 @@ In a file that has advances, a split may use the half of the reserve that loans 
 ## The test
 
 [`full-volume-keeps-advances`](../../tests/bugs/wrong/full-volume-keeps-advances.py), unchanged.
+
+A second model read the fix and ran its script again, as it [attacked promised room](../promising-room.md#a-second-models-attack). It wrote no load for this bug alone.

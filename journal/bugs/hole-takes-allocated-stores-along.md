@@ -22,3 +22,5 @@ That second transaction is made only after a refusal.
 ## The test
 
 [`hole-takes-allocated-stores-along`](../../tests/bugs/lost/hole-takes-allocated-stores-along.py). It lets the careless job die of `SIGBUS`, which the finder's script could not, and adds hot files, data that is all zeros, and a full store.
+
+A second model read the fix and ran its script again, as it [attacked promised room](../promising-room.md#a-second-models-attack). It wrote no load for this bug alone.

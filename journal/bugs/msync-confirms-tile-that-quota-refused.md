@@ -25,3 +25,5 @@ To compare a thread's time of birth with the loss's was not built: `/proc` gives
 ## The test
 
 [`msync-confirms-tile-that-quota-refused`](../../tests/bugs/lost/msync-confirms-tile-that-quota-refused.py). The finder's script could not outlive a `SIGBUS`. This one has its four cases at a quota, and again on a full store, which still refuses writebacks.
+
+A second model [attacked the fix](../promising-room.md#a-second-models-attack), with busy readers, copies, new limits, late threads, a 0.7.0 node and the main job.

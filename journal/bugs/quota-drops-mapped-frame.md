@@ -25,3 +25,5 @@ While the quota and the store have room, a task makes no more calls. A node coun
 
 [`quota-drops-mapped-frame`](../../tests/bugs/lost/quota-drops-mapped-frame.py), and the story `painters_that_run_into_a_quota_use_all_of_it_and_lose_no_store`, which has crashes.
 [`readers-take-none-of-a-quota`](../../tests/bugs/wrong/readers-take-none-of-a-quota.py) guards against the false errors that such a fix invites, and passes on 0.7.0 too.
+
+A second model [attacked the fix](../promising-room.md#a-second-models-attack), with busy readers, copies, new limits, late threads, a 0.7.0 node and the main job.

@@ -38,3 +38,5 @@ A task has no more events: a node goes by the store's last word, less what it ha
 ## The test
 
 [`stores-under-snapshot-stop-node`](../../tests/bugs/stuck/stores-under-snapshot-stop-node.py). Its mapper is now a child, which may get `SIGBUS`, and all that it synced is read back from another node. `EIO` anywhere still shows the bug.
+
+A second model read the fix and ran its script again, as it [attacked promised room](../promising-room.md#a-second-models-attack). It wrote no load for this bug alone.

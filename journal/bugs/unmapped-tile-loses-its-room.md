@@ -21,3 +21,5 @@ Loans and promises go with a lock in one place, `Hosts::give_up_room`, which dra
 ## The test
 
 [`unmapped-tile-loses-its-room`](../../tests/bugs/lost/unmapped-tile-loses-its-room.py).
+
+A second model read the fix and ran its script again, as it [attacked promised room](../promising-room.md#a-second-models-attack). It wrote no load for this bug alone.

@@ -168,6 +168,9 @@ impl Calls {
         if sets_a_date(&changes) && !resizes {
             self.locks.recall_pages(&held.state, ALL_PAGES, true).await;
         }
+        if changes.user.is_some_and(|it| it != before.user) && !resizes {
+            Box::pin(self.hosts.note_new_payer(inode)).await;
+        }
         if let Some(size) = changes.size {
             // A kernel drops every page as it takes a smaller size, and shows no progress meanwhile.
             if size < self.hosts.size_in_this_tenure(&held).await? {

@@ -9,10 +9,12 @@
 
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use glockworks_format::counts::Account;
 use glockworks_format::extents;
+use glockworks_runtime::sleep;
 use rangemap::RangeSet;
 
 use super::loans::may_lack_blocks;
@@ -21,16 +23,15 @@ use crate::coherence::InodeState;
 use crate::interface::{InodeId, PAGE_BYTES};
 use crate::peers::allowances::draw;
 use crate::setback::Attempt;
+use crate::volume::backing::Taker;
 use crate::volume::charges::{Budget, spent};
 use crate::volume::contents::INLINE_BYTES_MAX;
 use crate::volume::file::{pages_of, regular_file};
-use crate::volume::promises::{Needs, Payers, budgets_of};
+use crate::volume::promises::{Needs, Payers, Which, budgets_of};
 use crate::volume::shortage::Search;
 use crate::volume::{Step, Transaction, View};
 
-/// A node may promise its part of a quarter of the store's room. But with less than this, its mappers
-/// would take each other's pages away.
-const LEAST_SHARE_BYTES: u64 = 16 << 20;
+const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Hosts {
     /// For the `data` of the pages from `first` on, whose exclusive locks the caller holds. The result
@@ -77,8 +78,9 @@ impl Hosts {
             if pages.end - pages.start == 1 { Search::Always } else { Search::UnlessJustFailed };
         if !self.is_within_share(state.id, &needs) {
             let _waiting = self.node.member.begin_long_job();
-            self.call_in_promises(None).await;
-            self.node.find_backing(self.wanted_of_the_store(state.id, &needs), search).await?;
+            self.call_in_promises(Which::All).await;
+            let wanted = self.wanted_of_the_store(state.id, &needs);
+            self.node.find_backing(Taker::Call, wanted, search).await?;
         }
         let add = |at: &mut Transaction| self.add_within_allowances(at, state.id, &needs);
         while let Some((budget, growth)) = self.node.inspect(View::Current, add).await? {
@@ -99,11 +101,39 @@ impl Hosts {
     }
 
     fn is_within_share(&self, inode: InodeId, needs: &Needs) -> bool {
-        self.node.space.backing.headroom.get().is_none_or(|headroom| {
-            let free = headroom.free_bytes.saturating_sub(self.node.storage.unwritten_bytes());
-            let part = free / (4 * self.node.member.view().members.len().max(1) as u64);
-            self.wanted_of_the_store(inode, needs) <= part.max(LEAST_SHARE_BYTES).min(free)
+        let (node, wanted) = (&self.node, self.wanted_of_the_store(inode, needs));
+        let free = node.space.backing.free_bytes(Taker::Call);
+        free.zip(node.promisable_bytes()).is_none_or(|(free, (_, share))| {
+            wanted <= share.min(free.saturating_sub(node.storage.unwritten_bytes()))
         })
+    }
+
+    /// Call just before the pages are handed out.
+    pub(crate) fn confirm_promise(self: &Rc<Self>, inode: InodeId, needs: &Needs) {
+        let promises = &self.node.space.promises;
+        promises.add(inode, needs);
+        if self.has_promised_more_than(|(least, _)| least)
+            && !promises.is_under_review.replace(true)
+        {
+            self.node.tasks.spawn(Rc::clone(self).review_promises());
+        }
+    }
+
+    fn has_promised_more_than(&self, bound: impl Fn((u64, u64)) -> u64) -> bool {
+        let promised = self.node.space.promises.pages_of_the_store() * PAGE_BYTES;
+        self.node.promisable_bytes().is_some_and(|it| promised > bound(it))
+    }
+
+    /// Others may fill the store while this node's mappers are idle.
+    async fn review_promises(self: Rc<Self>) {
+        while self.has_promised_more_than(|(least, _)| least) {
+            sleep(REVIEW_INTERVAL).await;
+            let _until_next_time = self.node.renew_backing(0).await;
+            if self.has_promised_more_than(|(_, share)| share) {
+                self.call_in_promises(Which::All).await;
+            }
+        }
+        self.node.space.promises.is_under_review.set(false);
     }
 
     /// Makes the promise, or returns an allowance that is too small for it, and by what it would grow.
@@ -141,9 +171,15 @@ impl Hosts {
         }
     }
 
-    /// Those under a budget, or without one those of the store. It takes no lock, and goes on if its
-    /// caller gives up.
-    pub(crate) async fn call_in_promises(self: &Rc<Self>, budget: Option<Budget>) {
+    /// Call as a file that is not hot gets another tree or owner, under whom nothing was promised.
+    pub(crate) async fn note_new_payer(self: &Rc<Self>, inode: InodeId) {
+        if self.node.space.promises.has_any_of(inode) {
+            self.call_in_promises(Which::Of(inode)).await;
+        }
+    }
+
+    /// It takes no lock, and goes on if its caller gives up.
+    pub(crate) async fn call_in_promises(self: &Rc<Self>, which: Which) {
         let (this, (done, has_ended)) = (Rc::clone(self), tokio::sync::oneshot::channel());
         self.node.tasks.spawn(async move {
             let space = &this.node.space;
@@ -159,7 +195,7 @@ impl Hosts {
                 space.promises.end_call_in(inode, &pages);
             };
             let table = space.limits.table().unwrap_or_default();
-            join_all(space.promises.begin_call_in(&table, budget).into_iter().map(call_in)).await;
+            join_all(space.promises.begin_call_in(&table, which).into_iter().map(call_in)).await;
             _ = done.send(());
         });
         let _or_the_node_has = has_ended.await;

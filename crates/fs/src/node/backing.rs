@@ -4,27 +4,48 @@
 //! refusal has to come first. A node asks the disk for its headroom and allows itself a share, which
 //! transactions spend as they put bytes where there were none. While the disk has plenty, the share
 //! is renewed in the background, and no call ever waits for it.
+//!
+//! The disk does not know what nodes have promised to their mappings. So all calls stop short of the end,
+//! by more than the nodes may then have promised, and only those pages are written into the rest.
 
 use std::rc::Rc;
 
 use glockworks_cluster::{Member, View};
 use glockworks_disk::Headroom;
 use glockworks_format::Geometry;
+use glockworks_net::LEVEL_OF_0_8;
 use glockworks_runtime::now;
 
 use super::Node;
 use crate::interface::{Error, Result};
+use crate::volume::backing::Taker;
 use crate::volume::shortage::Search;
+
+/// What a node may promise however little is left. With less, its mappers would take each other's pages away.
+const LEAST_PROMISED_BYTES: u64 = 16 << 20;
+/// More than the farm can write before a node has reviewed its promises.
+const MARGIN_BYTES: u64 = 4 << 30;
 
 /// A journal takes storage all through its first lap, and no commit can be refused for that.
 fn room_for_journals(view: &View, geometry: &Geometry) -> u64 {
     view.members.len().max(1) as u64 * 2 * geometry.journal_half_bytes()
 }
 
+/// For each node. A small disk cannot spare that much.
+fn least_promised(headroom: Headroom, view: &View) -> u64 {
+    LEAST_PROMISED_BYTES.min(headroom.total_bytes / (32 * view.members.len().max(1) as u64))
+}
+
+/// Half of it is for what nodes take or promise on the strength of figures that are out of date.
+fn room_for_promises(headroom: Headroom, view: &View) -> u64 {
+    let promisers = if view.level >= LEVEL_OF_0_8 { view.members.len().max(1) as u64 } else { 0 };
+    2 * promisers * least_promised(headroom, view)
+}
+
 /// The part of a disk's `headroom` that the nodes in `view` will use for new data.
 pub fn usable_headroom(headroom: Headroom, view: &View, geometry: &Geometry) -> Headroom {
-    let free_bytes = headroom.free_bytes.saturating_sub(room_for_journals(view, geometry));
-    Headroom { free_bytes, ..headroom }
+    let kept_back = room_for_journals(view, geometry) + room_for_promises(headroom, view);
+    Headroom { free_bytes: headroom.free_bytes.saturating_sub(kept_back), ..headroom }
 }
 
 /// Nobody has left room for the journal of a node that mounts after the storage has filled. It is
@@ -54,22 +75,37 @@ impl Node {
     }
 
     /// The share is at least `needed_bytes`, if the disk has them.
-    async fn renew_backing(&self, needed_bytes: u64) -> Result<()> {
+    pub(crate) async fn renew_backing(&self, needed_bytes: u64) -> Result<()> {
         let backing = &self.space.backing;
         let (spent, unwritten) = (backing.spent.get(), self.storage.unwritten_bytes());
         backing.asked.set((now(), 0));
+        backing.used_since_asked.set(0);
         let headroom = self.member.disk().headroom(spent).await?;
-        let members = self.member.view().members.len().max(1) as u64;
-        let headroom = headroom.map(|it| usable_headroom(it, &self.member.view(), &self.geometry));
-        let share = headroom.map_or(u64::MAX, |Headroom { free_bytes, .. }| {
-            // Most is left over, since every node may ask again before the others have written,
-            // and a slow one may spend its share after the others have used up the rest.
-            let share = free_bytes / (4 * members);
-            share.max(needed_bytes).min(free_bytes)
-        });
-        backing.limit.set(spent.saturating_add(share.saturating_sub(unwritten)));
-        backing.headroom.set(headroom);
+        let view = self.member.view();
+        backing.headroom.set(headroom.map(|it| usable_headroom(it, &view, &self.geometry)));
+        backing.kept_back.set(headroom.map_or(0, |it| {
+            let left = it.free_bytes.saturating_sub(room_for_journals(&view, &self.geometry));
+            left.min(room_for_promises(it, &view))
+        }));
+        for taker in [Taker::Call, Taker::Promise] {
+            let share = backing.free_bytes(taker).map_or(u64::MAX, |free_bytes| {
+                // Most is left over, since every node may ask again before the others have written,
+                // and a slow one may spend its share after the others have used up the rest.
+                let share = free_bytes / (4 * view.members.len().max(1) as u64);
+                share.max(needed_bytes).min(free_bytes)
+            });
+            backing.limit(taker).set(spent.saturating_add(share.saturating_sub(unwritten)));
+        }
         Ok(())
+    }
+
+    /// How much of the disk's storage this node may have promised: what it may in any case, and what it
+    /// may for now. `None` if the disk cannot run out.
+    pub(crate) fn promisable_bytes(&self) -> Option<(u64, u64)> {
+        let (headroom, view) = (self.space.backing.headroom.get()?, self.member.view());
+        let ample = headroom.free_bytes.saturating_sub(MARGIN_BYTES.min(headroom.total_bytes / 2));
+        let least = least_promised(headroom, &view);
+        Some((least, least.max(ample / (4 * view.members.len().max(1) as u64))))
     }
 
     /// As the disk said within the last second or so.
@@ -81,16 +117,25 @@ impl Node {
     }
 
     /// For a transaction that needs more `bytes` than are left of this node's share.
-    pub(crate) async fn find_backing(&self, bytes: u64, search: Search) -> Result<()> {
+    pub(crate) async fn find_backing(
+        &self,
+        taker: Taker,
+        bytes: u64,
+        search: Search,
+    ) -> Result<()> {
         let (space, started) = (&self.space, now());
-        if space.is_hopeless(search) {
+        // The search that has just failed may have been a call's.
+        let has_more = taker == Taker::Promise && space.backing.kept_back.get() >= bytes;
+        if space.is_hopeless(search) && !has_more {
             return Err(Error::NoSpace);
         }
         // If the last snapshot has gone, the transaction may need nothing after all.
         let charged_overwrites = space.backing.charges_overwrites();
         let is_cheaper = || charged_overwrites && !space.backing.charges_overwrites();
         let is_enough = async || {
-            self.renew_backing(bytes).await.map(|()| space.backing.allows(bytes) || is_cheaper())
+            self.renew_backing(bytes)
+                .await
+                .map(|()| space.backing.allows(taker, bytes) || is_cheaper())
         };
         // What this node has yet to write counts against its share, and what it has deleted is
         // not yet free. Other callers may take the room first, but each of those uses some up.
@@ -99,7 +144,7 @@ impl Node {
                 return Ok(());
             }
             let freed = space.reaper.freed();
-            let left = space.backing.headroom.get().map_or(u64::MAX, |it| it.free_bytes);
+            let left = space.backing.free_bytes(taker).unwrap_or(u64::MAX);
             if left >= bytes {
                 self.storage.commit_all().await?;
                 continue;

@@ -285,10 +285,10 @@ impl Node {
                     let _searching = self.member.begin_long_job();
                     group = Box::pin(self.find_room(room, search, &mut scraps)).await?;
                 }
-                Want::Backing(bytes, search) => {
+                Want::Backing(taker, bytes, search) => {
                     drop(group.take());
                     let _searching = self.member.begin_long_job();
-                    Box::pin(self.find_backing(bytes, search)).await?;
+                    Box::pin(self.find_backing(taker, bytes, search)).await?;
                 }
                 Want::Allowance { account, measure, growth, search } => {
                     drop(group.take());

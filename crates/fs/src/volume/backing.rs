@@ -20,9 +20,20 @@ const ASK_AFTER: Duration = Duration::from_secs(1);
 /// To forget one only makes it count again.
 const MOST_PAID_GRAINS: usize = 1024;
 
+/// Who wants room.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Taker {
+    /// It can be refused.
+    #[default]
+    Call,
+    /// A page that was promised its room. It alone may use what is kept back for promises.
+    Promise,
+}
+
 /// What one transaction takes from the share.
 #[derive(Default)]
 pub(crate) struct Bill {
+    pub(crate) taker: Taker,
     pub(crate) bytes: u64,
     /// Overwrites, while the disk says that they take no room.
     pub(crate) uncharged_bytes: u64,
@@ -32,11 +43,15 @@ pub(crate) struct Bill {
 
 #[derive(Default)]
 pub(crate) struct Backing {
-    /// All that this incarnation has spent, and how far that may go.
+    /// All that this incarnation has spent, and how far each kind of taker may bring that.
     pub(crate) spent: Cell<u64>,
-    pub(crate) limit: Cell<u64>,
+    limits: [Cell<u64>; 2],
+    /// How much is left of the room that is kept back for promises.
+    pub(crate) kept_back: Cell<u64>,
     /// When the disk was last asked, and how much has been written since.
     pub(crate) asked: Cell<(Instant, u64)>,
+    /// The same for this node's promises, which other nodes may have written.
+    pub(crate) used_since_asked: Cell<u64>,
     pub(crate) headroom: Cell<Option<Headroom>>,
     pub(crate) is_due: Cell<bool>,
     pub(crate) became_due: Signal,
@@ -44,8 +59,18 @@ pub(crate) struct Backing {
 }
 
 impl Backing {
-    pub(crate) fn allows(&self, bytes: u64) -> bool {
-        self.spent.get() + bytes <= self.limit.get()
+    pub(crate) fn limit(&self, taker: Taker) -> &Cell<u64> {
+        &self.limits[taker as usize]
+    }
+
+    pub(crate) fn allows(&self, taker: Taker, bytes: u64) -> bool {
+        self.spent.get() + bytes <= self.limit(taker).get()
+    }
+
+    /// For all nodes together. `None` if the disk cannot run out.
+    pub(crate) fn free_bytes(&self, taker: Taker) -> Option<u64> {
+        let kept_back = if taker == Taker::Promise { self.kept_back.get() } else { 0 };
+        Some(self.headroom.get()?.free_bytes + kept_back)
     }
 
     pub(crate) fn charges_overwrites(&self) -> bool {
@@ -78,7 +103,7 @@ impl Backing {
         }
     }
 
-    pub(crate) fn spend(&self, Bill { bytes, uncharged_bytes, grains }: &Bill) {
+    pub(crate) fn spend(&self, Bill { bytes, uncharged_bytes, grains, .. }: &Bill) {
         if self.paid_grains.borrow().len() >= MOST_PAID_GRAINS {
             self.paid_grains.take();
         }
@@ -92,6 +117,7 @@ impl Backing {
 
     /// For promised pages that have been written, maybe by another node. The disk's next word replaces it.
     pub(crate) fn note_used(&self, bytes: u64) {
+        self.used_since_asked.update(|used| used + bytes);
         let lessen =
             |it: Headroom| Headroom { free_bytes: it.free_bytes.saturating_sub(bytes), ..it };
         self.headroom.update(|headroom| headroom.map(lessen));
@@ -99,6 +125,6 @@ impl Backing {
 
     pub(crate) fn is_out_of_date(&self) -> bool {
         let (at, bytes_since) = self.asked.get();
-        bytes_since >= ASK_AFTER_BYTES || at.elapsed() >= ASK_AFTER
+        bytes_since.max(self.used_since_asked.get()) >= ASK_AFTER_BYTES || at.elapsed() >= ASK_AFTER
     }
 }

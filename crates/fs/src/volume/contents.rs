@@ -222,6 +222,7 @@ pub(crate) fn write_segment(
     let size = require_mutable(regular_file(change, inode)?)?.size.get();
     let (offset, mut data) = (segment.offset, segment.data.clone());
     if !segment.may_grow {
+        change.draw_on_promise();
         if change.search == Search::Always {
             change.search = Search::UnlessJustFailed;
         }

@@ -14,7 +14,7 @@ use rangemap::RangeSet;
 use super::charges::{Budget, Measure};
 use crate::interface::InodeId;
 
-/// A file's tree and its owner. To change either takes all of its pages away.
+/// A file's tree and its owner. To change either calls its promises in.
 pub(crate) type Payers = [Account; 2];
 
 /// What storing to some pages of a file would take.
@@ -23,6 +23,14 @@ pub(crate) struct Needs {
     /// Empty if there are no payers.
     pub(crate) of_quotas: Vec<Range<u64>>,
     pub(crate) payers: Option<Payers>,
+}
+
+/// The promises to call in.
+#[derive(Clone, Copy)]
+pub(crate) enum Which {
+    All,
+    Under(Budget),
+    Of(InodeId),
 }
 
 #[derive(Default)]
@@ -39,6 +47,7 @@ pub(crate) struct Promises {
     files: RefCell<BTreeMap<InodeId, Promised>>,
     pages_of_the_store: Cell<u64>,
     charges: RefCell<Totals>,
+    pub(crate) is_under_review: Cell<bool>,
 }
 
 fn count_missing(set: &RangeSet<u64>, runs: &[Range<u64>]) -> u64 {
@@ -94,7 +103,11 @@ impl Promises {
         let (of_the_store, of_quotas) = self.growth(inode, needs);
         let mut files = self.files.borrow_mut();
         let file = files.entry(inode).or_default();
-        file.payers = file.payers.filter(|_| !file.of_quotas.is_empty()).or(needs.payers);
+        if needs.payers.is_some() && needs.payers != file.payers {
+            let earlier = file.of_quotas.iter().map(|run| run.end - run.start).sum::<u64>() as i64;
+            self.charge(std::mem::replace(&mut file.payers, needs.payers), -earlier);
+            self.charge(file.payers, earlier);
+        }
         file.of_the_store.extend(needs.of_the_store.iter().cloned());
         file.of_quotas.extend(needs.of_quotas.iter().cloned());
         for run in needs.of_the_store.iter().chain(&needs.of_quotas) {
@@ -132,18 +145,21 @@ impl Promises {
         self.files.borrow().contains_key(&inode)
     }
 
-    /// Returns the pages to recall: those under this budget, or without one those of the store.
+    /// Returns the pages to recall.
     pub(crate) fn begin_call_in(
         &self,
         table: &Table,
-        budget: Option<Budget>,
+        which: Which,
     ) -> Vec<(InodeId, RangeSet<u64>)> {
         let mut files = self.files.borrow_mut();
         let leaving = files.iter_mut().filter_map(|(&inode, file)| {
-            let pages = match budget {
-                None => &file.of_the_store,
-                Some(it) if budgets_of(table, file.payers).any(|own| own == it) => &file.of_quotas,
-                Some(_) => return None,
+            let pages = match which {
+                Which::All => &file.of_the_store,
+                Which::Of(it) if it == inode => &file.of_the_store,
+                Which::Under(it) if budgets_of(table, file.payers).any(|own| own == it) => {
+                    &file.of_quotas
+                }
+                Which::Of(_) | Which::Under(_) => return None,
             };
             file.leaving.extend(pages.iter().cloned());
             Some((inode, pages.clone()))
@@ -184,7 +200,7 @@ mod tests {
         assert_eq!(counts(), (12, 12));
         assert_eq!(promises.end(FILE, &(10..20)).of_quotas, 2);
 
-        let leaving = promises.begin_call_in(&table, None);
+        let leaving = promises.begin_call_in(&table, Which::All);
         promises.add(FILE, &needs(2..5));
         promises.end_call_in(FILE, &leaving[0].1);
         assert_eq!(counts(), (3, 3));

@@ -16,7 +16,7 @@ use glockworks_format::{
 };
 use smallvec::SmallVec;
 
-use super::backing::Bill;
+use super::backing::{Bill, Taker};
 use super::buffer::DataBuffer;
 use super::cache::Cache;
 use super::charges::{self, Measure};
@@ -57,7 +57,7 @@ pub(crate) enum Want {
     /// The lock of any group that has such room.
     Room(Room, Search),
     /// That the storage behind the disk have room for so many new bytes.
-    Backing(u64, Search),
+    Backing(Taker, u64, Search),
     /// That this node may add so much to what it has stored under a quota.
     Allowance {
         account: Account,
@@ -285,9 +285,10 @@ impl<'a> Transaction<'a> {
     }
 
     fn require_backing(&self) -> Step<()> {
-        match self.space.backing.allows(self.changes.bill.bytes) {
+        let Bill { taker, bytes, .. } = self.changes.bill;
+        match self.space.backing.allows(taker, bytes) {
             true => Ok(()),
-            false => Err(Stop::Wants(Want::Backing(self.changes.bill.bytes, self.search))),
+            false => Err(Stop::Wants(Want::Backing(taker, bytes, self.search))),
         }
     }
 
@@ -295,6 +296,13 @@ impl<'a> Transaction<'a> {
     pub(crate) fn answer_to_quotas(&mut self, inode: InodeId) {
         if !self.may_use_reserve {
             self.refusable = Some(inode);
+        }
+    }
+
+    /// Call first for a mapping's stores.
+    pub(super) fn draw_on_promise(&mut self) {
+        if self.stores_are_promised {
+            self.changes.bill.taker = Taker::Promise;
         }
     }
 

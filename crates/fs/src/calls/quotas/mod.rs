@@ -28,7 +28,7 @@ use crate::interface::{Error, InodeId, Result};
 use crate::node::features::SUPERBLOCK_LOCK;
 use crate::node::{Node, patient};
 use crate::peers::Peers;
-use crate::peers::allowances::announce_table;
+use crate::peers::allowances::{announce_table, call_in_under_lower_limits};
 use crate::quotas::{Change, Subject};
 use crate::setback::{Attempt, Setback};
 use crate::volume::Owner;
@@ -147,6 +147,7 @@ impl Quotas {
         }
         if is_complete || trial != *stored {
             announce_table(&self.peers).await;
+            call_in_under_lower_limits(&self.peers, &stored).await;
         }
         if is_complete { Ok(()) } else { Err(Error::Counting.into()) }
     }

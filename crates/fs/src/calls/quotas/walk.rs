@@ -69,16 +69,16 @@ impl Walker<'_> {
         let (quotas, _turn) = (self.quotas, self.turns.acquire().await);
         let attempt = async || {
             let _held = quotas.locks.lock_exactly(inode, Mode::Exclusive).await?;
-            quotas
-                .node
-                .transact(|change| {
-                    let stored = change.inode(inode)?;
-                    if stored.quota_tree() != self.new_tree {
-                        move_to_tree(change, inode, self.new_tree)?;
-                    }
-                    Ok(is_directory(&stored))
-                })
-                .await
+            let moved = quotas.node.transact(|change| {
+                let stored = change.inode(inode)?;
+                if stored.quota_tree() != self.new_tree {
+                    move_to_tree(change, inode, self.new_tree)?;
+                }
+                Ok(is_directory(&stored))
+            });
+            let is_directory = moved.await?;
+            quotas.hosts.note_new_payer(inode).await;
+            Ok(is_directory)
         };
         Ok(unless_gone(quotas.persist(attempt).await)? == Some(true))
     }

@@ -12,6 +12,7 @@ use super::{Claim, Delivery, Grant, Reservation};
 use crate::hot::{Answer, Site, Work};
 use crate::interface::Error;
 use crate::setback::{Attempt, Setback};
+use crate::volume::backing::Taker;
 use crate::volume::claimed::{NameChange, key_of};
 use crate::volume::space::{Room, rooms};
 use crate::volume::{Owner, Step, Stop, Transaction, View, Want, entries};
@@ -152,7 +153,7 @@ impl Site<'_> {
         let free: u32 = rooms(at, Room::Blocks)?.iter().map(|(_, free)| free).sum();
         let claimed = at.space.rolls.with(self.inode(), |roll| roll.claimed_names());
         Ok(free >= FREE_BLOCKS_MIN
-            && at.space.backing.allows(BLOCK_BYTES)
+            && at.space.backing.allows(Taker::Call, BLOCK_BYTES)
             && claimed < Some(CLAIMED_NAMES_MAX))
     }
 

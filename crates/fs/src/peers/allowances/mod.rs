@@ -29,7 +29,7 @@ use super::Peers;
 use super::messages::Message;
 use crate::interface::Error;
 use crate::setback::Attempt;
-use crate::volume::charges::{Budget, Round, spent};
+use crate::volume::charges::{Budget, Measure, Round, spent};
 use crate::volume::shortage::Search;
 
 /// Between two recounts of a budget. It bounds what a program costs the farm by ignoring `EDQUOT`.
@@ -93,6 +93,19 @@ pub(crate) async fn announce_table(peers: &Rc<Peers>) {
     let message = Message::<()>::Quotas(Table::clone(&table)).encode();
     let tell = |peer| peers.tell_until_heard(peer, message.clone(), None);
     join_all(peers.listeners().into_iter().map(tell)).await;
+}
+
+/// Call once a table has been announced. What was promised under the `old` one may no longer fit.
+pub(crate) async fn call_in_under_lower_limits(peers: &Rc<Peers>, old: &Table) {
+    let (view, new) = (peers.node.member.view(), peers.node.space.limits.table_in_use());
+    let old_limit = |account| old.quotas.get(account).map_or(NO_LIMIT, |it| it.limit.blocks);
+    for (account, quota) in &new.quotas {
+        if peers.node.promises_room() && quota.limit.blocks < old_limit(account) {
+            let budget = (*account, Measure::Blocks);
+            let called_in = join_all(mounts(&view).map(|it| call_in(peers, it.0, budget)));
+            let _or_it_goes_on_unwatched = timeout(CALL_IN_PATIENCE, called_in).await;
+        }
+    }
 }
 
 /// Answers with this node's table, if that is newer.
