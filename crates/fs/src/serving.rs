@@ -13,7 +13,6 @@ use crate::interface::Error;
 use crate::peers::allowances::{hear_of_table, report_counts, serve_draw};
 use crate::peers::messages::Message;
 use crate::setback::Setback;
-use crate::volume::promises::Which;
 
 fn encode(answer: &impl Serialize) -> Bytes {
     postcard::to_stdvec(answer).expect("an answer can always be encoded").into()
@@ -123,7 +122,7 @@ pub(crate) fn start_serving(reaper: &Rc<Reaper>) {
                     return encode(&Box::pin(report_counts(&reaper.peers, recount)).await.ok());
                 }
                 (Some(reaper), Ok(Message::CallInPromises(budget))) => {
-                    reaper.hosts.call_in_promises(Which::Under(budget)).await;
+                    reaper.hosts.call_in_promises(Some(budget)).await;
                     return Bytes::new();
                 }
                 (Some(reaper), Ok(Message::Unwalked(top, inode))) => {

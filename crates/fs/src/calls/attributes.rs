@@ -142,6 +142,9 @@ impl Calls {
     ) -> Attempt<(Cacheable<Attributes>, Untold)> {
         let untold = |audience| Untold::new(self, inode, audience);
         let resizes = asked.size.is_some();
+        if asked.user.is_some() && !resizes && self.node.space.limits.table().is_some() {
+            Box::pin(self.hosts.prepare_for_new_payer(inode)).await;
+        }
         let mut held = self.locks.lock(inode, Mode::Exclusive).await?;
         let mut before = self.permissions(caller, &held.state).await?;
         let mut changes = caller.may_change(&before, asked)?;
@@ -167,9 +170,6 @@ impl Calls {
         }
         if sets_a_date(&changes) && !resizes {
             self.locks.recall_pages(&held.state, ALL_PAGES, true).await;
-        }
-        if changes.user.is_some_and(|it| it != before.user) && !resizes {
-            Box::pin(self.hosts.note_new_payer(inode)).await;
         }
         if let Some(size) = changes.size {
             // A kernel drops every page as it takes a smaller size, and shows no progress meanwhile.

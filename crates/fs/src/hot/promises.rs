@@ -12,6 +12,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use glockworks_cluster::Kind;
 use glockworks_format::counts::Account;
 use glockworks_format::extents;
 use glockworks_runtime::sleep;
@@ -21,13 +22,14 @@ use super::loans::may_lack_blocks;
 use super::{Answer, Hosts, Site, Work, answer};
 use crate::coherence::InodeState;
 use crate::interface::{InodeId, PAGE_BYTES};
+use crate::node::lock_of;
 use crate::peers::allowances::draw;
 use crate::setback::Attempt;
 use crate::volume::backing::Taker;
 use crate::volume::charges::{Budget, spent};
 use crate::volume::contents::INLINE_BYTES_MAX;
 use crate::volume::file::{pages_of, regular_file};
-use crate::volume::promises::{Needs, Payers, Which, budgets_of};
+use crate::volume::promises::{Needs, Payers, budgets_of};
 use crate::volume::shortage::Search;
 use crate::volume::{Step, Transaction, View};
 
@@ -78,7 +80,7 @@ impl Hosts {
             if pages.end - pages.start == 1 { Search::Always } else { Search::UnlessJustFailed };
         if !self.is_within_share(state.id, &needs) {
             let _waiting = self.node.member.begin_long_job();
-            self.call_in_promises(Which::All).await;
+            self.call_in_promises(None).await;
             let wanted = self.wanted_of_the_store(state.id, &needs);
             self.node.find_backing(Taker::Call, wanted, search).await?;
         }
@@ -130,7 +132,7 @@ impl Hosts {
             sleep(REVIEW_INTERVAL).await;
             let _until_next_time = self.node.renew_backing(0).await;
             if self.has_promised_more_than(|(_, share)| share) {
-                self.call_in_promises(Which::All).await;
+                self.call_in_promises(None).await;
             }
         }
         self.node.space.promises.is_under_review.set(false);
@@ -171,15 +173,17 @@ impl Hosts {
         }
     }
 
-    /// Call as a file that is not hot gets another tree or owner, under whom nothing was promised.
-    pub(crate) async fn note_new_payer(self: &Rc<Self>, inode: InodeId) {
-        if self.node.space.promises.has_any_of(inode) {
-            self.call_in_promises(Which::Of(inode)).await;
+    /// Call with no lock held, before a file gets another tree or owner. Those have promised nothing,
+    /// and must not be charged for loans.
+    pub(crate) async fn prepare_for_new_payer(&self, inode: InodeId) {
+        if self.node.space.promises.has_any_of(inode) || self.loans.has_any_of(inode) {
+            self.node.member.release(lock_of(Kind::Inode, inode)).await;
         }
     }
 
-    /// It takes no lock, and goes on if its caller gives up.
-    pub(crate) async fn call_in_promises(self: &Rc<Self>, which: Which) {
+    /// Those under a budget, or without one those of the store. It takes no lock, and goes on if its
+    /// caller gives up.
+    pub(crate) async fn call_in_promises(self: &Rc<Self>, budget: Option<Budget>) {
         let (this, (done, has_ended)) = (Rc::clone(self), tokio::sync::oneshot::channel());
         self.node.tasks.spawn(async move {
             let space = &this.node.space;
@@ -195,7 +199,7 @@ impl Hosts {
                 space.promises.end_call_in(inode, &pages);
             };
             let table = space.limits.table().unwrap_or_default();
-            join_all(space.promises.begin_call_in(&table, which).into_iter().map(call_in)).await;
+            join_all(space.promises.begin_call_in(&table, budget).into_iter().map(call_in)).await;
             _ = done.send(());
         });
         let _or_the_node_has = has_ended.await;

@@ -14,7 +14,7 @@ use rangemap::RangeSet;
 use super::charges::{Budget, Measure};
 use crate::interface::InodeId;
 
-/// A file's tree and its owner. To change either calls its promises in.
+/// A file's tree and its owner. Its promises are given up before either changes.
 pub(crate) type Payers = [Account; 2];
 
 /// What storing to some pages of a file would take.
@@ -23,14 +23,6 @@ pub(crate) struct Needs {
     /// Empty if there are no payers.
     pub(crate) of_quotas: Vec<Range<u64>>,
     pub(crate) payers: Option<Payers>,
-}
-
-/// The promises to call in.
-#[derive(Clone, Copy)]
-pub(crate) enum Which {
-    All,
-    Under(Budget),
-    Of(InodeId),
 }
 
 #[derive(Default)]
@@ -145,21 +137,18 @@ impl Promises {
         self.files.borrow().contains_key(&inode)
     }
 
-    /// Returns the pages to recall.
+    /// Returns the pages to recall: those under this budget, or without one those of the store.
     pub(crate) fn begin_call_in(
         &self,
         table: &Table,
-        which: Which,
+        budget: Option<Budget>,
     ) -> Vec<(InodeId, RangeSet<u64>)> {
         let mut files = self.files.borrow_mut();
         let leaving = files.iter_mut().filter_map(|(&inode, file)| {
-            let pages = match which {
-                Which::All => &file.of_the_store,
-                Which::Of(it) if it == inode => &file.of_the_store,
-                Which::Under(it) if budgets_of(table, file.payers).any(|own| own == it) => {
-                    &file.of_quotas
-                }
-                Which::Of(_) | Which::Under(_) => return None,
+            let pages = match budget {
+                None => &file.of_the_store,
+                Some(it) if budgets_of(table, file.payers).any(|own| own == it) => &file.of_quotas,
+                Some(_) => return None,
             };
             file.leaving.extend(pages.iter().cloned());
             Some((inode, pages.clone()))
@@ -200,7 +189,7 @@ mod tests {
         assert_eq!(counts(), (12, 12));
         assert_eq!(promises.end(FILE, &(10..20)).of_quotas, 2);
 
-        let leaving = promises.begin_call_in(&table, Which::All);
+        let leaving = promises.begin_call_in(&table, None);
         promises.add(FILE, &needs(2..5));
         promises.end_call_in(FILE, &leaving[0].1);
         assert_eq!(counts(), (3, 3));

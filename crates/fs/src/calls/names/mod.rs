@@ -33,7 +33,6 @@ use crate::peers::Peers;
 use crate::peers::allowances::draw;
 use crate::setback::Attempt;
 use crate::volume::charges::Budget;
-use crate::volume::promises::Which;
 use crate::volume::shortage::Search;
 use crate::volume::{Owner, Step, Transaction};
 
@@ -103,7 +102,7 @@ impl Remedies for Names {
 
     fn call_in_promises(self: Rc<Self>, budget: Budget) -> Remedy {
         Box::pin(async move {
-            self.hosts.call_in_promises(Which::Under(budget)).await;
+            self.hosts.call_in_promises(Some(budget)).await;
             Ok(())
         })
     }

@@ -67,18 +67,19 @@ impl Walker<'_> {
     /// Returns whether it is a directory.
     async fn take_in(&self, inode: InodeId) -> Result<bool> {
         let (quotas, _turn) = (self.quotas, self.turns.acquire().await);
+        quotas.hosts.prepare_for_new_payer(inode).await;
         let attempt = async || {
             let _held = quotas.locks.lock_exactly(inode, Mode::Exclusive).await?;
-            let moved = quotas.node.transact(|change| {
-                let stored = change.inode(inode)?;
-                if stored.quota_tree() != self.new_tree {
-                    move_to_tree(change, inode, self.new_tree)?;
-                }
-                Ok(is_directory(&stored))
-            });
-            let is_directory = moved.await?;
-            quotas.hosts.note_new_payer(inode).await;
-            Ok(is_directory)
+            quotas
+                .node
+                .transact(|change| {
+                    let stored = change.inode(inode)?;
+                    if stored.quota_tree() != self.new_tree {
+                        move_to_tree(change, inode, self.new_tree)?;
+                    }
+                    Ok(is_directory(&stored))
+                })
+                .await
         };
         Ok(unless_gone(quotas.persist(attempt).await)? == Some(true))
     }
