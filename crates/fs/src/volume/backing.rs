@@ -64,7 +64,7 @@ impl Backing {
     }
 
     pub(crate) fn allows(&self, taker: Taker, bytes: u64) -> bool {
-        taker == Taker::Promise || self.spent.get() + bytes <= self.limit(taker).get()
+        self.spent.get() + bytes <= self.limit(taker).get()
     }
 
     /// For all nodes together. `None` if the disk cannot run out.
