@@ -10,11 +10,16 @@ A model found it, as a tester of [promised room](../promising-room.md). In 0.7.0
 
 **Cause.** Each node could promise 16 MiB of the same free room. Nothing kept writers from it either, since the store does not know of promises. And a writeback was refused without a look if any call had just been.
 
-**Fix.** Calls and new promises stop short of the store's end, by twice what the nodes may then have promised (`node::backing`). Only a mapping's pages are written into that room, on whichever node.
-A node may promise more than its 16 MiB only from what is free beyond 4 GiB. While it has, it asks the store twice a second, and calls its promises in when that room has gone. On a small disk these figures shrink with its size.
+**Fix.** Calls and new promises already stop short of the store's end, by one journal for each node. A mapping's pages may now be written into that room, on whichever node, and near the end a node promises at most half a journal (`node::backing`).
+It promises more only from what is free beyond 4 GiB, or beyond a quarter of a small disk. While it has over 16 MiB promised, it asks the store twice a second, and calls its promises in when that room has gone.
 
-The other way was to tell the store of each promise. It is exact, but costs a request before a fault's answer, and Ceph has nothing of the kind.
+**Other options.**
 
-**Cost.** The store counts as full up to 32 MiB sooner for each node, and at most a sixteenth of its disk. A task of the main job has no new event while its node has under 16 MiB promised. No time was measured.
+| Option | Against it |
+|---|---|
+| Keep back a second room, of 32 MiB for each node (b1388eff) | It lost nothing either, and leaves the journals all of theirs. But writers were refused early, by up to a sixteenth of a small disk, which two of the simulator's scripts forbid |
+| Tell the store of each promise (not built) | It is exact, but costs a request before a fault's answer, and Ceph has nothing of the kind |
 
-**Test.** [The script](../../tests/bugs/lost/painters-overfill-store.py). What something else takes from that disk [can still lose stores](store-that-fills-later-loses-stores.md).
+**Cost.** Stores can take about half of the room that is kept for the journals' first lap. A new node's deletions then reach the store's reserve sooner. A task of the main job has no new event while its node has under 16 MiB promised. No time was measured.
+
+**Test.** [The script](../../tests/bugs/lost/painters-overfill-store.py). What something else takes from that disk [can still lose stores](store-that-fills-later-loses-stores.md), and so can writers on a small volume, whose journals are short.

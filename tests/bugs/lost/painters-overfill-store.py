@@ -41,4 +41,4 @@ def main():
     return loses_stores(["/read-first"], 2 << 20, write_until_full) or among_painters
 
 
-run(main, "--size", "4G")
+run(main)

@@ -33,6 +33,8 @@ use crate::volume::promises::{Needs, Payers, budgets_of};
 use crate::volume::shortage::Search;
 use crate::volume::{Step, Transaction, View};
 
+/// Promises up to this much need no review. They fit in the room of a full-sized journal.
+const UNREVIEWED_BYTES: u64 = 16 << 20;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Hosts {
@@ -105,7 +107,7 @@ impl Hosts {
     fn is_within_share(&self, inode: InodeId, needs: &Needs) -> bool {
         let (node, wanted) = (&self.node, self.wanted_of_the_store(inode, needs));
         let free = node.space.backing.free_bytes(Taker::Call);
-        free.zip(node.promisable_bytes()).is_none_or(|(free, (_, share))| {
+        free.zip(node.promisable_bytes()).is_none_or(|(free, share)| {
             wanted <= share.min(free.saturating_sub(node.storage.unwritten_bytes()))
         })
     }
@@ -114,24 +116,21 @@ impl Hosts {
     pub(crate) fn confirm_promise(self: &Rc<Self>, inode: InodeId, needs: &Needs) {
         let promises = &self.node.space.promises;
         promises.add(inode, needs);
-        if self.has_promised_more_than(|(least, _)| least)
-            && !promises.is_under_review.replace(true)
-        {
+        if self.promised_bytes() > UNREVIEWED_BYTES && !promises.is_under_review.replace(true) {
             self.node.tasks.spawn(Rc::clone(self).review_promises());
         }
     }
 
-    fn has_promised_more_than(&self, bound: impl Fn((u64, u64)) -> u64) -> bool {
-        let promised = self.node.space.promises.pages_of_the_store() * PAGE_BYTES;
-        self.node.promisable_bytes().is_some_and(|it| promised > bound(it))
+    fn promised_bytes(&self) -> u64 {
+        self.node.space.promises.pages_of_the_store() * PAGE_BYTES
     }
 
     /// Others may fill the store while this node's mappers are idle.
     async fn review_promises(self: Rc<Self>) {
-        while self.has_promised_more_than(|(least, _)| least) {
+        while self.promised_bytes() > UNREVIEWED_BYTES {
             sleep(REVIEW_INTERVAL).await;
             let _until_next_time = self.node.renew_backing(0).await;
-            if self.has_promised_more_than(|(_, share)| share) {
+            if self.node.promisable_bytes().is_some_and(|share| self.promised_bytes() > share) {
                 self.call_in_promises(None).await;
             }
         }

@@ -5,15 +5,14 @@
 //! transactions spend as they put bytes where there were none. While the disk has plenty, the share
 //! is renewed in the background, and no call ever waits for it.
 //!
-//! The disk does not know what nodes have promised to their mappings. So all calls stop short of the end,
-//! by more than the nodes may then have promised, and only those pages are written into the rest.
+//! The disk does not know what nodes have promised to their mappings. But calls stop short of its end,
+//! for the journals' sake. So near the end nodes promise only half of that room, and those pages use it.
 
 use std::rc::Rc;
 
 use glockworks_cluster::{Member, View};
 use glockworks_disk::Headroom;
 use glockworks_format::Geometry;
-use glockworks_net::LEVEL_OF_0_8;
 use glockworks_runtime::now;
 
 use super::Node;
@@ -21,8 +20,6 @@ use crate::interface::{Error, Result};
 use crate::volume::backing::Taker;
 use crate::volume::shortage::Search;
 
-/// What a node may promise however little is left. With less, its mappers would take each other's pages away.
-const LEAST_PROMISED_BYTES: u64 = 16 << 20;
 /// More than the farm can write before a node has reviewed its promises.
 const MARGIN_BYTES: u64 = 4 << 30;
 
@@ -31,21 +28,10 @@ fn room_for_journals(view: &View, geometry: &Geometry) -> u64 {
     view.members.len().max(1) as u64 * 2 * geometry.journal_half_bytes()
 }
 
-/// For each node. A small disk cannot spare that much.
-fn least_promised(headroom: Headroom, view: &View) -> u64 {
-    LEAST_PROMISED_BYTES.min(headroom.total_bytes / (32 * view.members.len().max(1) as u64))
-}
-
-/// Half of it is for what nodes take or promise on the strength of figures that are out of date.
-fn room_for_promises(headroom: Headroom, view: &View) -> u64 {
-    let promisers = if view.level >= LEVEL_OF_0_8 { view.members.len().max(1) as u64 } else { 0 };
-    2 * promisers * least_promised(headroom, view)
-}
-
 /// The part of a disk's `headroom` that the nodes in `view` will use for new data.
 pub fn usable_headroom(headroom: Headroom, view: &View, geometry: &Geometry) -> Headroom {
-    let kept_back = room_for_journals(view, geometry) + room_for_promises(headroom, view);
-    Headroom { free_bytes: headroom.free_bytes.saturating_sub(kept_back), ..headroom }
+    let free_bytes = headroom.free_bytes.saturating_sub(room_for_journals(view, geometry));
+    Headroom { free_bytes, ..headroom }
 }
 
 /// Nobody has left room for the journal of a node that mounts after the storage has filled. It is
@@ -83,10 +69,8 @@ impl Node {
         let headroom = self.member.disk().headroom(spent).await?;
         let view = self.member.view();
         backing.headroom.set(headroom.map(|it| usable_headroom(it, &view, &self.geometry)));
-        backing.kept_back.set(headroom.map_or(0, |it| {
-            let left = it.free_bytes.saturating_sub(room_for_journals(&view, &self.geometry));
-            left.min(room_for_promises(it, &view))
-        }));
+        let kept_back = room_for_journals(&view, &self.geometry);
+        backing.kept_back.set(headroom.map_or(0, |it| it.free_bytes.min(kept_back)));
         for taker in [Taker::Call, Taker::Promise] {
             let share = backing.free_bytes(taker).map_or(u64::MAX, |free_bytes| {
                 // Most is left over, since every node may ask again before the others have written,
@@ -99,13 +83,12 @@ impl Node {
         Ok(())
     }
 
-    /// How much of the disk's storage this node may have promised: what it may in any case, and what it
-    /// may for now. `None` if the disk cannot run out.
-    pub(crate) fn promisable_bytes(&self) -> Option<(u64, u64)> {
-        let (headroom, view) = (self.space.backing.headroom.get()?, self.member.view());
-        let ample = headroom.free_bytes.saturating_sub(MARGIN_BYTES.min(headroom.total_bytes / 2));
-        let least = least_promised(headroom, &view);
-        Some((least, least.max(ample / (4 * view.members.len().max(1) as u64))))
+    /// How much of the disk's storage this node may have promised. `None` if the disk cannot run out.
+    pub(crate) fn promisable_bytes(&self) -> Option<u64> {
+        let (headroom, members) =
+            (self.space.backing.headroom.get()?, self.member.view().members.len());
+        let ample = headroom.free_bytes.saturating_sub(MARGIN_BYTES.min(headroom.total_bytes / 4));
+        Some((ample / (4 * members.max(1) as u64)).max(self.geometry.journal_half_bytes()))
     }
 
     /// As the disk said within the last second or so.

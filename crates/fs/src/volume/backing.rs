@@ -26,7 +26,7 @@ pub(crate) enum Taker {
     /// It can be refused.
     #[default]
     Call,
-    /// A page that was promised its room. It alone may use what is kept back for promises.
+    /// A page that was promised its room. It alone may use what is kept back from calls.
     Promise,
 }
 
@@ -46,7 +46,7 @@ pub(crate) struct Backing {
     /// All that this incarnation has spent, and how far each kind of taker may bring that.
     pub(crate) spent: Cell<u64>,
     limits: [Cell<u64>; 2],
-    /// How much is left of the room that is kept back for promises.
+    /// How much is left of the room that is kept back from calls.
     pub(crate) kept_back: Cell<u64>,
     /// When the disk was last asked, and how much has been written since.
     pub(crate) asked: Cell<(Instant, u64)>,
