@@ -14,6 +14,7 @@ use std::cell::RefCell;
 use std::hash::BuildHasher;
 use std::rc::Rc;
 
+use bytes::Bytes;
 use glockworks_fs::interface::Stay;
 use rustc_hash::FxBuildHasher;
 
