@@ -81,11 +81,20 @@ fn lease_offset(disk: &dyn Disk, slot: u32) -> u64 {
 
 /// If this succeeds, the handle's key was not yet preempted when it was called.
 pub fn renew_lease(disk: &dyn Disk, slot: u32, renewal: Renewal) -> DiskFuture<()> {
-    disk.write(lease_offset(disk, slot), seal(&renewal, disk.sector_bytes()))
+    let run = disk.witness().map(|it| it.run_id);
+    disk.write(lease_offset(disk, slot), seal(&(renewal, run), disk.sector_bytes()))
 }
 
 /// `None` if the sector is blank or damaged.
 pub async fn read_renewal(disk: &dyn Disk, slot: u32) -> Result<Option<Renewal>, DiskError> {
+    Ok(read_renewal_and_run(disk, slot).await?.map(|(renewal, _)| renewal))
+}
+
+/// With the last run of the block store that its writer had checked. Release 0.7.0 wrote none.
+pub async fn read_renewal_and_run(
+    disk: &dyn Disk,
+    slot: u32,
+) -> Result<Option<(Renewal, Option<u64>)>, DiskError> {
     Ok(unseal(&read_as_damaged(disk, lease_offset(disk, slot), disk.sector_bytes()).await?))
 }
 

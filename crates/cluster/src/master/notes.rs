@@ -88,7 +88,10 @@ impl Server {
         if state.evidence.synced.is_none_or(is_outdated) {
             state.evidence.synced = Some(synced);
         }
-        state.evidence.hearsay.add(synced.into());
+        // Members take hearsay of a run to mean that this master was there. A new one is only given a note.
+        if state.evidence.hearsay.milestones().any(|it| it.run_number <= synced.run_number) {
+            state.evidence.hearsay.add(synced.into());
+        }
         self.scribe.askers.borrow_mut().insert(member, synced);
         self.scribe.is_asked.notify_one();
     }

@@ -307,6 +307,7 @@ impl Fencer {
                 self.power_off_preempted(turn, (victim, entry), displaced).await?
             }
             Step::Anchor { slot } => {
+                self.standing.check_store_for(victim, slot).await?;
                 let checked = self.standing.check_ledger(slot, decided).await?;
                 let usage = match checked.ledger.usage(slot) {
                     // The journal is no witness once the first stage has emptied it.

@@ -14,6 +14,7 @@ use glockworks_net::{Build, LEVEL_OF_0_8, NetError, Network, Service, WrongLevel
 use glockworks_runtime::{Instant, Tasks, now, random, sleep, timeout};
 use tokio::sync::Notify;
 
+use super::notaries::NEEDS_MOST_MASTERS;
 use super::power::PowerCut;
 use super::reach::outwait_silence;
 use super::{
@@ -376,10 +377,7 @@ impl Member {
                     "staying out until this node's network is mended"
                 );
             } else if core.life.awaits_notaries(&core.life.view()) {
-                tracing::warn!(
-                    node = settings.name,
-                    "only most of the masters can tell whether the store lacks a sync; start them"
-                );
+                tracing::warn!(node = settings.name, "{NEEDS_MOST_MASTERS}");
             } else {
                 tracing::warn!(node = settings.name, "no master has admitted this node yet");
             }

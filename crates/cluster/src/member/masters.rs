@@ -404,7 +404,7 @@ impl Core {
                 ToMember::Probe(_) => {}
                 ToMember::StoreReached(milestone) => {
                     self.life.disk.hear_of(milestone);
-                    self.life.note_run_in_use(milestone.run_id);
+                    self.life.note_run_told(master, milestone);
                 }
                 ToMember::Noted(state) => self.life.notaries.take_note(master, state),
                 // A member that has locks must go on hearing its master, whatever the disk does.

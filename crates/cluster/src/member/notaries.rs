@@ -1,7 +1,8 @@
 //! Having the block store's state recorded elsewhere before a sync is confirmed, so that a copy which
 //! lacks that sync is refused even after a crash of everything.
 //!
-//! Most masters note the state, and nobody joins on a restarted store before it has heard most of them.
+//! Most masters note the state. On a restarted store, nobody joins before it has heard most of them,
+//! and nobody replays a member that did not live to check the store for itself.
 //! If too few can, the ledger's serial is raised and the view store records that, which every joiner
 //! reads. Only syncs wait for either, and never a commit. See journal/noting-the-disks-marks.md.
 
@@ -10,8 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use glockworks_disk::DiskError;
+use glockworks_disk::hearsay::Milestone;
 use glockworks_disk::nbd::Witness;
-use glockworks_lock::MasterId;
+use glockworks_lock::{Incarnation, MasterId};
 use glockworks_net::LEVEL_OF_0_8;
 use glockworks_runtime::{Instant, now, sleep, timeout};
 use tokio::sync::Notify;
@@ -19,8 +21,12 @@ use tokio::sync::Notify;
 use super::anchor::AnchorError;
 use super::{Life, Standing};
 use crate::View;
+use crate::ledger::{self, Renewal};
 use crate::protocol::ToMaster;
 use crate::timing::{LATE, PROMPT_NOTE};
+
+pub(super) const NEEDS_MOST_MASTERS: &str =
+    "only most of the masters can tell whether the store lacks a sync; start them";
 
 /// Who may have made the commits that a sync answers for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +55,8 @@ pub struct Notaries {
 struct Notary {
     /// The run that the store was in at its last echo. What it knew of earlier runs came before that.
     heard_in: Option<u64>,
+    /// The earliest run that it has told of, by number. One that has lost its notes knows of no old run.
+    first_run: Option<u64>,
     noted: Option<Witness>,
     /// When it last failed to be prompt. Others are asked first.
     late_at: Option<Instant>,
@@ -84,10 +92,14 @@ impl Life {
         self.disk.witness().map(|it| it.run_id)
     }
 
-    /// Of all the masters that there should be, since the view forgets those that are away.
-    fn majority_of_masters(&self, view: &View) -> usize {
+    fn has_syncs_noted(&self) -> bool {
+        self.view.borrow().level >= LEVEL_OF_0_8 && self.store_run().is_some()
+    }
+
+    /// How many there should be, since the view forgets those that are away.
+    fn all_masters(&self, view: &View) -> usize {
         let names: BTreeSet<_> = view.masters.values().map(|it| &it.name).collect();
-        self.environment.masters.max(names.len()) / 2 + 1
+        self.environment.masters.max(names.len())
     }
 
     pub(super) fn note_notarys_echo(&self, master: MasterId) {
@@ -98,10 +110,22 @@ impl Life {
         }
     }
 
-    pub(super) fn note_run_in_use(&self, run: u64) {
-        if self.store_run() == Some(run) {
-            self.notaries.run_in_use.set(Some(run));
+    pub(super) fn note_run_told(&self, master: MasterId, told: Milestone) {
+        if self.store_run() == Some(told.run_id) {
+            self.notaries.run_in_use.set(Some(told.run_id));
         }
+        let mut masters = self.notaries.masters.borrow_mut();
+        let first = &mut masters.entry(master).or_default().first_run;
+        *first = Some(first.map_or(told.run_number, |it| it.min(told.run_number)));
+    }
+
+    /// Whether no master that is away can be alone in having noted a sync before the store last started.
+    fn has_heard_of_earlier_runs(&self, view: &View) -> bool {
+        let (at_hand, masters) = (self.notaries_at_hand(), self.notaries.masters.borrow());
+        let run = self.disk.witness().map_or(0, |it| it.run_number);
+        let remembers = |id: &&MasterId| masters[id].first_run.is_some_and(|first| first < run);
+        let (all, remembering) = (self.all_masters(view), at_hand.iter().filter(remembers).count());
+        (remembering > all / 2 || at_hand.len() >= all) && !self.disk.is_reconnecting()
     }
 
     /// The masters that it hears, and has heard since the store last started. The promptest come first.
@@ -128,13 +152,12 @@ impl Life {
         view.level >= LEVEL_OF_0_8
             && !view.members.is_empty()
             && self.store_run().is_some_and(|run| self.notaries.run_in_use.get() != Some(run))
-            && (self.notaries_at_hand().len() < self.majority_of_masters(view)
-                || self.disk.is_reconnecting())
+            && !self.has_heard_of_earlier_runs(view)
     }
 
     /// Returns once no copy of the store that lacks the commits so far can be taken for the disk.
     pub(super) async fn confirm_commits(&self, by: Committers) -> Result<(), DiskError> {
-        if self.view.borrow().level < LEVEL_OF_0_8 || self.store_run().is_none() {
+        if !self.has_syncs_noted() {
             return Ok(());
         }
         if by == Committers::Anybody {
@@ -157,7 +180,7 @@ impl Life {
     /// Asks no more masters than must answer, unless one of those is late. False if too few do.
     async fn gather_notes(&self, state: Witness) -> bool {
         let (notaries, fit) = (&self.notaries, self.notaries_at_hand());
-        let needed = self.majority_of_masters(&self.view.borrow());
+        let needed = self.all_masters(&self.view.borrow()) / 2 + 1;
         let Some((first, others)) = fit.split_at_checked(needed) else { return false };
         let lacks_it = |master: &&MasterId| !notaries.has_noted(**master, state);
         let enough = async || {
@@ -226,6 +249,32 @@ impl Standing {
             };
             _ = timeout(PROMPT_NOTE, news).await;
         }
+    }
+
+    /// Waits until the store is known to have each sync of the `dead` member. Its key has been preempted.
+    pub(super) async fn check_store_for(
+        &self,
+        dead: Incarnation,
+        slot: u32,
+    ) -> Result<(), DiskError> {
+        let life = &self.life;
+        if !life.has_syncs_noted() {
+            return Ok(());
+        }
+        let last_run = (ledger::read_renewal_and_run(&*life.disk, slot).await?)
+            .filter(|&(it, _)| it.by == dead && it != Renewal::farewell(dead))
+            .and_then(|(_, run)| run);
+        let mut quiet_until = Some(now() + LATE);
+        while last_run.is_some_and(|run| Some(run) != life.store_run())
+            && !life.has_heard_of_earlier_runs(&life.view())
+        {
+            if quiet_until.take_if(|until| now() >= *until).is_some() {
+                tracing::warn!(node = life.candidate.name, "{NEEDS_MOST_MASTERS}");
+            }
+            sleep(PROMPT_NOTE).await;
+        }
+        // With their echoes, the masters have passed on all that they know of the store.
+        life.disk.require(life.disk.witness().expect("it is a store")).await
     }
 
     /// Ends the member if the store lacks a state that a master has noted.

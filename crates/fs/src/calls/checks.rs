@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use glockworks_cluster::Committers;
 use glockworks_format::Inode;
 
 use super::Calls;
@@ -77,6 +78,9 @@ impl Calls {
     pub(crate) async fn commit_for(&self, caller: &Credentials) -> Attempt<()> {
         if caller.never_syncs {
             Box::pin(self.node.storage.commit_all()).await?;
+            // The masters are no fault of this node's, and the call's deadline bounds the wait.
+            let _waiting = self.node.member.begin_long_job();
+            Box::pin(self.node.member.confirm_commits(Committers::Anybody)).await?;
         }
         Ok(())
     }

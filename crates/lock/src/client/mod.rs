@@ -259,6 +259,15 @@ impl Client {
         self.shed(usize::MAX, now);
     }
 
+    /// For a node that is leaving. A grant that comes after all is ignored, and ends with the membership.
+    pub fn forget_requests_to(&mut self, is_lost: impl Fn(MasterId) -> bool) {
+        assert!(self.leaving, "the master could hold a lock for this node for good");
+        let links = &self.context.links;
+        self.glocks.retain(|lock, glock| {
+            !(glock.is_unwanted() && links.master(lock.shard()).is_none_or(&is_lost))
+        });
+    }
+
     /// Gives back up to `count` idle locks: first those without pages, and the least recently used.
     pub fn shed(&mut self, count: usize, now: Instant) {
         self.shed_where(count, None, now);

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{OptionFuture, join, join_all};
-use glockworks_fs::interface::{Error, InodeId, Operations, PAGE_BYTES, SpaceChange};
+use glockworks_fs::interface::{Committers, Error, InodeId, Operations, PAGE_BYTES, SpaceChange};
 use glockworks_fuse::abi::AllocateIn;
 use glockworks_machine::runs::overlap;
 use glockworks_runtime::{sleep, spawn, timeout};
@@ -55,7 +55,10 @@ impl<F: Operations> FileData<F> {
             }
         };
         let commit = async || match call.never_syncs {
-            true => self.cx.filesystem.sync_all().await,
+            true => {
+                self.cx.filesystem.sync_all().await?;
+                Box::pin(self.cx.filesystem.confirm_commits(Committers::Anybody)).await
+            }
             false => Ok(()),
         };
         // A large allocation may take minutes, and the kernel lets no caller go before its answer.

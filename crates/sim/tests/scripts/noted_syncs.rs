@@ -135,3 +135,54 @@ fn with_no_master_a_sync_waits_until_one_is_back() {
         assert!(syncs_within(20, &member).await);
     });
 }
+
+#[test]
+fn a_master_that_has_lost_its_notes_counts_only_when_all_are_back() {
+    on_a_store(async |farm, member| {
+        sync_and_crash(farm, member, 0).await;
+        let (blank, absent) = (Host::Master(0), Host::Master(1));
+        farm.notebooks.borrow_mut().remove(&blank);
+        start_all_but(farm, absent);
+        seconds(60).await;
+        assert!(!farm.lives.unfinished().iter().any(|life| life.is_working()));
+        farm.notebooks.borrow_mut().remove(&absent);
+        farm.start(absent);
+        farm.until_whole().await;
+    });
+}
+
+/// The store restarts, and a node is lost with two masters, before it or some time after it.
+async fn lose_a_rack(farm: &Rc<Farm>, outlives_the_restart: bool) -> Host {
+    let (node, last) = (farm.nodes().last().unwrap(), any_master());
+    farm.masters().filter(|&it| it != last).for_each(|host| farm.kill(host));
+    let restart = || farm.disk.run_ends.replace(Some(vec![farm.disk.writes()]));
+    if outlives_the_restart {
+        restart();
+        seconds(10).await;
+        farm.kill(node);
+    } else {
+        farm.kill(node);
+        restart();
+    }
+    farm.start(node);
+    last
+}
+
+#[test]
+fn a_node_that_died_with_the_store_is_replayed_once_most_masters_are_back() {
+    on_a_store(async |farm, member| {
+        let last = lose_a_rack(farm, false).await;
+        seconds(60).await;
+        assert!(member.view().dead().next().is_some());
+        farm.start(farm.masters().find(|&it| it != last).unwrap());
+        farm.until_whole().await;
+    });
+}
+
+#[test]
+fn one_master_is_enough_to_replay_a_node_that_had_checked_the_restarted_store() {
+    on_a_store(async |farm, _| {
+        lose_a_rack(farm, true).await;
+        farm.until_whole().await;
+    });
+}
