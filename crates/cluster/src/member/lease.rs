@@ -37,13 +37,15 @@ pub struct Lease {
     renewals: Cell<u64>,
     /// A notice has been seen, and is not yet known to be durably down.
     on_notice: Cell<bool>,
+    /// The block store's run that a durable renewal names.
+    durable_run: Cell<Option<u64>>,
 }
 
 impl Lease {
     pub fn new(disk: Rc<dyn Disk>, timing: Timing) -> Self {
         let machine = lease::Lease::new(timing.lease, timing.disk_outage).into();
         let pace = Pace::new(timing.lease).into();
-        let (pleaded_at, extended, key_good_until, revoked, renewals, on_notice) =
+        let (pleaded_at, extended, key_good_until, revoked, renewals, on_notice, durable_run) =
             Default::default();
         Self {
             disk,
@@ -55,6 +57,7 @@ impl Lease {
             revoked,
             renewals,
             on_notice,
+            durable_run,
         }
     }
 
@@ -148,7 +151,16 @@ impl Standing {
             written?;
             lease.on_notice.set(false);
         }
-        let proof = ledger::renew_lease(disk, slot, renewal);
+        let proof = async {
+            let run = disk.witness().map(|it| it.run_id);
+            ledger::renew_lease(disk, slot, renewal).await?;
+            // Whoever fences this member must find which run of the store it had last checked.
+            if run != lease.durable_run.get() {
+                disk.flush().await?;
+                lease.durable_run.set(run);
+            }
+            Ok::<_, DiskError>(())
+        };
         let notice = match taking_down {
             Some(_) => proof.await.map(|()| None)?,
             None => try_join(proof, ledger::read_notice(disk, slot)).await?.1,
