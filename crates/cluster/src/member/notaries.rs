@@ -157,8 +157,7 @@ impl Life {
 
     /// Returns once no copy of the store that lacks the commits so far can be taken for the disk.
     pub(super) async fn confirm_commits(&self, by: Committers) -> Result<(), DiskError> {
-        let is_device = self.environment.hindsight.is_some() && self.view().level >= LEVEL_OF_0_8;
-        if !self.has_syncs_noted() && !is_device {
+        if !self.has_syncs_noted() {
             return Ok(());
         }
         if by == Committers::Anybody {
@@ -226,12 +225,6 @@ impl Standing {
 
     async fn record_store(&self) -> Result<(), AnchorError> {
         let (life, mut serial) = (&self.life, None);
-        // A device has no position to note, so the ledger's serial dates each round of syncs.
-        if life.store_run().is_none() {
-            let serial = self.raise_serial().await?;
-            life.until(|| life.view.borrow().disk_serial >= serial).await;
-            return Ok(());
-        }
         loop {
             // Afresh each time: a store that has restarted has accounted for the state before.
             let state = life.disk.witness().expect("only a store's syncs are recorded");
