@@ -170,10 +170,11 @@ async fn lose_a_rack(farm: &Rc<Farm>, outlives_the_restart: bool) -> Host {
 
 #[test]
 fn a_node_that_died_with_the_store_is_replayed_once_most_masters_are_back() {
-    on_a_store(async |farm, member| {
+    on_a_store(async |farm, _| {
         let last = lose_a_rack(farm, false).await;
         seconds(60).await;
-        assert!(member.view().dead().next().is_some());
+        let working = farm.lives.unfinished().into_iter().find(|life| life.is_working());
+        assert!(working.unwrap().member().unwrap().view().dead().next().is_some());
         farm.start(farm.masters().find(|&it| it != last).unwrap());
         farm.until_whole().await;
     });
