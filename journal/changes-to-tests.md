@@ -1697,7 +1697,7 @@ The only other change to tests in the last three commits (f36f6cda) adds two scr
 | The tests' NFS clients send from a port under 1024 | The gateway now refuses others. No check has changed |
 | `nfs-writes-folder-that-is-not-published` differs from the tester's script | The gateway now refuses to start, so it requires that refusal, follows its advice, and makes the same check twice |
 | `lost-files-handle-gives-eio` makes its closed file with `mknod`, and `a_strangers_syncfs_does_not_use_up_the_error_of_a_program_whose_child_lost_a_change` truncates by path | Each must lose that change, and [a `close` now commits it](bugs/closed-truncate-comes-back.md). No check has changed |
-With [syncs that wait for the masters' notes](noting-the-disks-marks.md). No second reader has checked these yet.
+With [syncs that wait for the masters' notes](noting-the-disks-marks.md). A second model checked these three, and found each as strict as it can be now. The first old test did demand the loss. The second's `close` does wait for the mapped page: a node that was killed straight after it had saved the page. The third still has its node attached to the copy before the right folder comes, and still demands that it joins.
 
 - `sync-needs-a-master` demanded that a sync succeeds with no master, which is [the loss](bugs/unnoted-disk-goes-back-far.md) itself. `sync-waits-for-a-master` demands that a `close` still commits then, that one master ends the sync's wait, and that nobody is fenced.
 - `held-writeback-may-wait` waited for its writeback by `msync`, which now needs a master. It waits by `close`, with the same limit.

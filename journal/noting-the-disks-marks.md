@@ -74,11 +74,12 @@ From level 17 a sync on the block store ends by having the store's position reco
 
 | Rule | Why |
 |---|---|
-| Only `fsync`, `msync`, `syncfs` and `O_DSYNC` wait, after their commit | A task has two syncs, and five commits. With no master, commits, closes and a stop go on |
+| Only `fsync`, `msync`, `syncfs`, `O_DSYNC` and [a gateway's changes](bugs/old-copy-lacks-what-gateway-confirmed.md) wait, after their commit | A task has two syncs, and five commits. With no master, commits, closes and a stop go on |
 | A majority of the configured masters must note it. No more are asked, unless one is 100 ms late, which is then asked last | One bad or frozen master costs each node one wait |
 | A node has one round under way, and a master one write. A master that has noted a later position writes nothing | Notes batch under load, and there is at most one write for each batch of the log |
 | If too few can, the node raises the ledger's serial, and waits until the view has it | Every joiner checks that serial already. So one master and etcd are enough, with no new record |
 | Nobody joins on a run of the store in which no member has worked, until it has heard a majority | Any two majorities meet. The masters that count never change, so there is no handing over |
+| Nor does anybody replay a member whose last renewal names an earlier run. A master with no notes counts only if all are heard | [Survivors check only their own syncs](bugs/lone-master-misses-old-copy.md) |
 | A joiner has the store account for each master's note | [Hearsay reaches back four runs](bugs/restarted-store-outruns-notes.md), and condemns no copy from before the last start |
 | A node asks for no note of a new run until it has heard those masters since | A note of an old copy would have the right disk refused |
 | A node gives each master that it connects to its last note | A master that was replaced has none |
@@ -92,16 +93,38 @@ A sync whose last commit may be another node's, as on a hot file, first asks the
 | Each commit waits (2d4345a9) | 88 packets became 123, and the median rose by 86% | Above |
 | Each commit that a sync needs waits, at a set of masters that the view names | 60 packets became 84, with 12 flushes, and the median doubled | Its commits were lost. Attacks found that a stop with no master dropped changes, that one bad disk stopped the farm, that a start needed the last master, and that new masters lacked the last note |
 | The store has each batch noted, beside its receipt | Not built | It would hide the note's time. But a batch that a sync needs cannot be told from one that none does, and a task has five commits to its two syncs. The store would need the view and the masters, and to tell nodes of notes apart from its replies, or no commit could go on without masters |
-| Each sync waits | FIGURES | Kept |
+| Each sync waits | 81 packets became 92, with 3.7 more flushes at the masters | Kept |
 
 ### What it costs
 
-TABLE
+A second model measured this, for one task of `yardstick render` at 50 a second from four nodes on four cores. Release 0.7.0 and e1e719fb ran in turn, three times, for 10 s. The later one has that day's other fixes too.
+
+| For a task | 0.7.0 | Syncs that wait | Medians |
+|---|---|---|---|
+| Packets, with the heartbeats and the final check | 81.2, 81.7, 80.8 | 90.9, 93.0, 93.0 | +15% |
+| Flushes of the masters' notes, all three together | 0.29, 0.29, 0.28 | 4.02, 4.03, 4.00 | +3.7 |
+| Durable writes of the store's log | 17.2, 16.4, 16.8 | 16.3, 16.7, 16.5 | The same |
+| p50, ms | 14.5, 12.9, 13.2 | 18.3, 14.9, 17.8 | +34% |
+
+That is two syncs at two masters each, so at this rate no notes are shared. A compiler ran on the same cores, so the times say little.
 
 The note follows the commit, so each sync is longer by a round trip to a master and one flush of its disk. The notes were in memory here, and the peak was not run.
 With no master a sync fails after 25 s. With one of three it takes a write of the ledger and of etcd, and each such round is a new view. A start after a crash of everything takes two of three.
 
+### A second model's attack
+
+| It tried | Outcome |
+|---|---|
+| 36 pairs of a change and a way to confirm it, hot logs among them, with the masters frozen | Each sync waited. A punch through `O_SYNC` does not |
+| Three nodes that sync in seven ways, with none, one or two masters dead. Then a crash of everything, a copy from at most 30 ms before, and any two masters | In ten runs of twelve the copy was refused, and the right store was then taken with every sync. In two, each with two masters dead beforehand, no node had mounted after 90 s. That fits [an open bug](bugs/lone-master-never-ends-bridge.md), but their logs were not kept |
+| An upgrade from 0.7.0 under load, in two random orders, and then the same crash | No error, and the same |
+| A change by NFS | [Lost](bugs/old-copy-lacks-what-gateway-confirmed.md), and fixed |
+| A stop with no master | Nothing was lost, but [the node could not leave](bugs/node-cannot-leave-without-masters.md). Fixed |
+| A copy of an idle store that lacks no sync, but 7 s of renewals | Refused, though the manual said that it is taken. It has gone back, so the manual was put right |
+
+It only read the changes to Ceph, `adopt`, `grow`, `revoke` and `certify`, and found nothing.
+
 ### What is left
 
-[Devices and Ceph](bugs/device-goes-back-while-masters-away.md), and [members that outlive the store and most masters](bugs/lone-master-misses-old-copy.md). What was closed and never synced is still noted in the background.
+[Devices and Ceph](bugs/device-goes-back-while-masters-away.md). What was closed and never synced is still noted in the background.
 `provenance` stays for farms below level 17, and for `snapshot adopt`.

@@ -23,3 +23,5 @@ Nothing in a task.
 ## The test
 
 [`adopted-back-disk-is-refused`](../../tests/bugs/answers/adopted-back-disk-is-refused.py)
+
+A second model read the fix for ways to break it, and found none.

@@ -23,3 +23,5 @@ Nothing in a task.
 ## The test
 
 [`certified-anew-cannot-be-revoked`](../../tests/bugs/answers/certified-anew-cannot-be-revoked.py)
+
+A second model read the fix for ways to break it, and found none.

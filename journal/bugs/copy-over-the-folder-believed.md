@@ -20,3 +20,5 @@ The store knows a copy by its log's inode number and time of birth. `cp` writes 
 ## The test
 
 [`copy-over-the-folder-believed`](../../tests/bugs/lost/copy-over-the-folder-believed.py), unchanged.
+
+A second model [attacked the fix](../noting-the-disks-marks.md#a-second-models-attack) with crashes of everything, stops and upgrades.

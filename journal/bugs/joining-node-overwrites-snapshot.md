@@ -24,3 +24,5 @@ One more reading of the header for each opening, and nothing in a task.
 ## The test
 
 [`joining-node-overwrites-snapshot`](../../tests/bugs/lost/joining-node-overwrites-snapshot.py)
+
+A second model read the fix for ways to break it, and found none.

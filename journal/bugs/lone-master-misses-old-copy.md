@@ -23,6 +23,7 @@ That rule now counts only masters that tell of an earlier run, unless all are he
 Two forms were rejected by reading. To wait in every run that the fencer has not checked would stop a farm with one master at any later crash. To wait only if the fencer itself saw the restart fails when the duty goes to a node that joined since.
 
 The simulator showed the need for the flush: its disk drops a fenced key's unflushed writes, and with them every renewal.
+It also showed a wait that never ended: a master does not tell a member what it had from that member, and so seemed to know of no earlier run. A member now counts the runs in which it has had that master's echo.
 
 ## The cost
 

@@ -23,3 +23,5 @@ Nothing in a task.
 ## The test
 
 [`mount-beside-grow-hangs`](../../tests/bugs/stuck/mount-beside-grow-hangs.py)
+
+A second model read the fix for ways to break it, and found none.

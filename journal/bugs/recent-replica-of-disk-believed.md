@@ -22,3 +22,5 @@ Afterwards the disk is the same in both, bit for bit. So they can differ only if
 ## The test
 
 [`recent-replica-of-disk-believed`](../../tests/bugs/lost/recent-replica-of-disk-believed.py), unchanged. Older copies are tried on [the store](../../tests/bugs/lost/store-without-noted-sync-believed.py), [a device](../../tests/bugs/lost/device-without-noted-sync-believed.py) and [Ceph](../../tests/bugs/lost/ceph-without-noted-sync-believed.py).
+
+A second model [attacked the fix](../noting-the-disks-marks.md#a-second-models-attack) with crashes of everything, stops and upgrades.

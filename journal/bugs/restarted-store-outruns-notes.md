@@ -28,3 +28,5 @@ It costs a node one more handshake with the store for each master that it connec
 ## The test
 
 [`restarted-store-outruns-notes`](../../tests/bugs/lost/restarted-store-outruns-notes.py), whose copy is also from before the store's last start.
+
+A second model [attacked the fix](../noting-the-disks-marks.md#a-second-models-attack) with crashes of everything, stops and upgrades.

@@ -23,3 +23,5 @@ Nothing in a task.
 ## The test
 
 [`restored-register-unrevokes-server`](../../tests/bugs/users/restored-register-unrevokes-server.py)
+
+A second model read the fix for ways to break it, and found none.

@@ -24,3 +24,5 @@ Nothing in a task.
 ## The test
 
 [`revoked-sleeper-keeps-ceph`](../../tests/bugs/users/revoked-sleeper-keeps-ceph.py)
+
+A second model read the fix for ways to break it, and found none.

@@ -31,3 +31,5 @@ It stays open [on a device and on Ceph](device-goes-back-while-masters-away.md).
 ## The test
 
 [`unnoted-disk-goes-back-far`](../../tests/bugs/lost/unnoted-disk-goes-back-far.py) tries `fsync`, `msync`, `syncfs` and `O_DSYNC`. `sim/scripts/noted_syncs` has the late masters. [`sync-waits-for-a-master`](../../tests/bugs/stuck/sync-waits-for-a-master.py) and [`bad-disk-of-master-stops-syncs`](../../tests/bugs/stuck/bad-disk-of-master-stops-syncs.py) hold what must go on working.
+
+A second model [attacked the fix](../noting-the-disks-marks.md#a-second-models-attack) with crashes of everything, stops and upgrades.

@@ -23,3 +23,5 @@ A process that has written nothing, and has no handle open, forgets the store th
 ## The test
 
 [`waiting-node-refuses-right-disk`](../../tests/bugs/answers/waiting-node-refuses-right-disk.py). Its node now waits for masters, since from level 17 a copy alone makes nobody wait.
+
+A second model [attacked the fix](../noting-the-disks-marks.md#a-second-models-attack) with crashes of everything, stops and upgrades.

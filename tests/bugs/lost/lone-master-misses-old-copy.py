@@ -9,7 +9,10 @@ def copy(source, target): subprocess.run(["cp", "-aT", "--sparse=always", source
 def up(names): gw("up", DIR, "--only", names).check_returncode()
 def main():
     save(M[1] + "/own", b"frame"), os.fsync(os.open(M[1] + "/own", os.O_RDONLY))
-    kill_together(["master-2"])
+    until(lambda: all(re.search(r"has=2[12]\b", "".join(logged("share of shards", name))) for name in MASTERS))
+    # No shard can move or be rebuilt below, and the write may need any of them.
+    def has_taken_over(name): return re.search(r"had=2[12] has=32.*are granting", "".join(logged("this master's sh", name)))
+    kill_together(["master-2"]), until(lambda: all(map(has_taken_over, MASTERS[:2])))
     file = os.open(M[0] + "/frame", os.O_CREAT | os.O_WRONLY); os.write(file, b"old"), os.fsync(file)
     # The survivor and etcd are frozen for a moment, so neither learns how far the store has come.
     frozen = [pid("node-1"), pid("etcd-0")]; signal_all(frozen, signal.SIGSTOP), time.sleep(0.1)

@@ -55,7 +55,7 @@ pub struct Notaries {
 struct Notary {
     /// The run that the store was in at its last echo. What it knew of earlier runs came before that.
     heard_in: Option<u64>,
-    /// The earliest run that it has told of, by number. One that has lost its notes knows of no old run.
+    /// The earliest run that it knows of, by number. One that has lost its notes knows of no old run.
     first_run: Option<u64>,
     noted: Option<Witness>,
     /// When it last failed to be prompt. Others are asked first.
@@ -76,6 +76,12 @@ impl Notaries {
     pub fn take_note(&self, master: MasterId, noted: Witness) {
         self.masters.borrow_mut().entry(master).or_default().noted = Some(noted);
         self.has_news.notify_waiters();
+    }
+
+    fn note_known_run(&self, master: MasterId, number: u64) {
+        let mut masters = self.masters.borrow_mut();
+        let first = &mut masters.entry(master).or_default().first_run;
+        *first = Some(first.map_or(number, |it| it.min(number)));
     }
 
     fn has_noted(&self, master: MasterId, state: Witness) -> bool {
@@ -103,6 +109,10 @@ impl Life {
     }
 
     pub(super) fn note_notarys_echo(&self, master: MasterId) {
+        // A member's pulse has told it of the run, and it does not tell that back.
+        if let Some(own) = self.disk.witness().filter(|_| self.slot().is_some()) {
+            self.notaries.note_known_run(master, own.run_number);
+        }
         let (mut masters, run) = (self.notaries.masters.borrow_mut(), self.store_run());
         if std::mem::replace(&mut masters.entry(master).or_default().heard_in, run) != run {
             masters.retain(|it, _| self.view.borrow().masters.contains_key(it));
@@ -114,9 +124,7 @@ impl Life {
         if self.store_run() == Some(told.run_id) {
             self.notaries.run_in_use.set(Some(told.run_id));
         }
-        let mut masters = self.notaries.masters.borrow_mut();
-        let first = &mut masters.entry(master).or_default().first_run;
-        *first = Some(first.map_or(told.run_number, |it| it.min(told.run_number)));
+        self.notaries.note_known_run(master, told.run_number);
     }
 
     /// Whether no master that is away can be alone in having noted a sync before the store last started.
