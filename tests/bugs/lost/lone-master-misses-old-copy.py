@@ -3,6 +3,7 @@
 Another node and the third master replayed the dead node's journal there, and served the file without that sync.
 Right: they wait for a master that would know, and then refuse the copy. One that has lost its notes would not know."""
 from going_back import *
+from concurrent.futures import ThreadPoolExecutor
 STORE, OLD = DIR + "/store", "/dev/shm/old"
 M.append(DIR + "/mnt/1")
 def copy(source, target): subprocess.run(["cp", "-aT", "--sparse=always", source, target], check=True)
@@ -13,11 +14,20 @@ def main():
     # No shard can move or be rebuilt below, and the write may need any of them.
     def has_taken_over(name): return re.search(r"had=2[12] has=32.*are granting", "".join(logged("this master's sh", name)))
     kill_together(["master-2"]), until(lambda: all(map(has_taken_over, MASTERS[:2])))
-    file = os.open(M[0] + "/frame", os.O_CREAT | os.O_WRONLY); os.write(file, b"old"), os.fsync(file)
-    # The survivor and etcd are frozen for a moment, so neither learns how far the store has come.
-    frozen = [pid("node-1"), pid("etcd-0")]; signal_all(frozen, signal.SIGSTOP), time.sleep(0.1)
-    os.kill(pid("store"), signal.SIGSTOP), copy(STORE, OLD), os.kill(pid("store"), signal.SIGCONT)
-    os.pwrite(file, b"new", 0), os.fsync(file), kill_together(["node-0", "master-0", "master-1", "store"])
+    frozen = [pid("node-1"), pid("etcd-0")]
+    # The file must not stay open: `cp` would close it as it starts, which can wait for the frozen store.
+    def sync(data): save(M[0] + "/frame", data)
+    def syncs_unseen():
+        """The survivor and etcd are frozen for a moment, so neither learns how far the store has come."""
+        sync(b"old"), signal_all(frozen, signal.SIGSTOP), time.sleep(0.1), shutil.rmtree(OLD, ignore_errors=True)
+        os.kill(pid("store"), signal.SIGSTOP), copy(STORE, OLD), os.kill(pid("store"), signal.SIGCONT)
+        syncing = pool.submit(sync, b"new")
+        # If the write needs one of those two, the stage must be set again.
+        if not (is_done := within(1, syncing.done)): signal_all(frozen, signal.SIGCONT)
+        syncing.result()
+        return is_done
+    pool = ThreadPoolExecutor(1)
+    until(syncs_unseen, 120), kill_together(["node-0", "master-0", "master-1", "store"])
     copy(OLD, STORE), signal_all(frozen, signal.SIGCONT), up("store,master-2")
     refusals = lambda: logged("old or empty", "node-1") + logged("old copy", "node-1")
     replays = lambda: logged("replaying a fenced member's journal", "node-1")
