@@ -1692,12 +1692,18 @@ The only other change to tests in the last three commits (f36f6cda) adds two scr
 - For the same reason, `a_store_to_what_fallocate_has_set_aside_is_not_refused_by_a_quota` lets a load from a hole fail at a limit of 0. Its store and its sync must still succeed.
 - `ceph-stores-pass-full-ratio` brings its pages in before the pool fills, since a later fault may give `SIGBUS`. Its verdict is the same, and it is now the stores that wait, and not their first fault. `stores-under-snapshot-stop-node` accepts `SIGBUS`, and now reads back what was synced.
 - `a_failed_asynchronous_write_does_not_cut_off_other_nodes_appends` fills its volume in steps. One long `fallocate` could give up while there was still room, and the write then succeeded.
+
+A second model checked those four. The tests of quotas are stricter about stores, since they now read back each accepted one and bound the count. They are weaker in one way: a load through a writable mapping may fail at the limit. That follows from the design, since the kernel tells of no store to a page that it has.
+They no longer covered a reader with an `O_RDWR` handle, which [had broken](bugs/full-tree-fails-copies.md) and now has a script. The two scripts keep their verdicts. The last test keeps every check but that one `fallocate` fails, which its loops now imply.
+
 | Change | Why |
 |---|---|
 | The tests' NFS clients send from a port under 1024 | The gateway now refuses others. No check has changed |
 | `nfs-writes-folder-that-is-not-published` differs from the tester's script | The gateway now refuses to start, so it requires that refusal, follows its advice, and makes the same check twice |
 | `lost-files-handle-gives-eio` makes its closed file with `mknod`, and `a_strangers_syncfs_does_not_use_up_the_error_of_a_program_whose_child_lost_a_change` truncates by path | Each must lose that change, and [a `close` now commits it](bugs/closed-truncate-comes-back.md). No check has changed |
 With [syncs that wait for the masters' notes](noting-the-disks-marks.md). A second model checked these three, and found each as strict as it can be now. The first old test did demand the loss. The second's `close` does wait for the mapped page: a node that was killed straight after it had saved the page. The third still has its node attached to the copy before the right folder comes, and still demands that it joins.
+| `lost-files-handle-gives-eio` makes its closed file with `mknod`, and `a_strangers_syncfs_does_not_use_up_the_error_of_a_program_whose_child_lost_a_change` truncates by path | Each must lose that change, and [a `close` now commits it](bugs/closed-truncate-comes-back.md). No check has changed. A second model checked both: the old ones needed a closed change to be lost, and the new ones still assert the loss before they judge |
+With [syncs that wait for the masters' notes](noting-the-disks-marks.md). No second reader has checked these yet.
 
 - `sync-needs-a-master` demanded that a sync succeeds with no master, which is [the loss](bugs/unnoted-disk-goes-back-far.md) itself. `sync-waits-for-a-master` demands that a `close` still commits then, that one master ends the sync's wait, and that nobody is fenced.
 - `held-writeback-may-wait` waited for its writeback by `msync`, which now needs a master. It waits by `close`, with the same limit.

@@ -142,6 +142,9 @@ impl Calls {
     ) -> Attempt<(Cacheable<Attributes>, Untold)> {
         let untold = |audience| Untold::new(self, inode, audience);
         let resizes = asked.size.is_some();
+        if asked.user.is_some() && !resizes && self.node.space.limits.table().is_some() {
+            Box::pin(self.hosts.prepare_for_new_payer(inode)).await;
+        }
         let mut held = self.locks.lock(inode, Mode::Exclusive).await?;
         let mut before = self.permissions(caller, &held.state).await?;
         let mut changes = caller.may_change(&before, asked)?;
