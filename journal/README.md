@@ -286,8 +286,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A store to a pinned page of a mapping is lost, though `msync` returns 0](bugs/unseen-pin-loses-store.md)
 - [A SAN device that has gone back by a moment is believed](bugs/device-goes-back-unnoticed.md)
 - [A device or Ceph's image goes back unseen after a crash of everything](bugs/device-goes-back-while-masters-away.md)
-- [A folder's rename publishes a lost write](bugs/folders-rename-publishes-lost-write.md)
-- [Nodes that outlive the store and most masters believe a copy that lacks another node's last sync](bugs/lone-master-misses-old-copy.md)
+- [A folder's rename publishes a lost write to an older file](bugs/folders-rename-publishes-reopened-frame.md)
 - [An `msync` of a job's own pages hides another node's loss in them](bugs/shared-page-hides-loss.md)
 - [A store that fills after the fault still loses stores](bugs/store-that-fills-later-loses-stores.md)
 
@@ -388,7 +387,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Some tests fail now and then on a busy machine](bugs/suite-fails-now-and-then.md)
 - [On a detached or read-only mount point, `syncfs` and a truncate can wait for each other until `EIO`](bugs/syncfs-deadlocks-truncate.md)
 - [A new era switches off a machine that had unmounted](bugs/unmounted-machine-is-off-in-new-era.md)
-- [A block that the disk cannot read stops a replay](bugs/unreadable-block-stops-replay.md)
 - [A wait of 10.9 s, 270 broken connections, an abort of the store and a soak that did not end were each seen once](bugs/untraced-failures.md)
 - [A writable mapping is dropped whole](bugs/writable-mapping-is-dropped-whole.md)
 
@@ -403,7 +401,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [An open file description's lock is misreported](bugs/description-lock-is-misreported.md)
 - [A healthy node's move once gave `EIO` after 2.7 s, beside a cut link](bugs/early-eio-beside-cut.md)
 - [A call gives `EIO` before its 25 s](bugs/early-eio-in-outage.md)
-- [A damaged group map, or an outage of reads, can give a false `ENOSPC`](bugs/false-enospc-beside-damage.md)
 - [With no fence agent, an append fails on a fenced node](bugs/fenced-node-fails-appends.md)
 - [A hard mount's opens and reads can give `EIO` when it is fenced](bugs/fencing-fails-hard-mounts-reads.md)
 - [A lone mapper's first fault waits for the disk](bugs/first-fault-waits-for-disk.md)
@@ -609,6 +606,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A write to a hot file took effect after it had given `EIO`](bugs/failed-write-lands-later.md): a write to a hot file reached its host, and took effect, after it had given `EIO`
 - [A holder that ended on the fault's own error left its child running](bugs/failing-holder-leaves-child.md)
 - [One node's failover gets a healthy node fenced](bugs/failover-fences-bystander.md)
+- [A damaged group map, or an outage of reads, gave a false `ENOSPC`](bugs/false-enospc-beside-damage.md)
 - [A write through an `io_uring` at 2^62 gives `EFBIG`](bugs/far-ring-write-gives-efbig.md)
 - [A write through an `io_uring` at an offset of 2^62 is appended](bugs/far-ring-write-is-appended.md)
 - [A fault on a locked file spun while its host was of release 0.6.0](bugs/fault-spins-beside-earlier-host.md)
@@ -638,6 +636,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A lock that the close of an earlier file undid](bugs/flock-two-holders.md)
 - [A flood could silence a node's sentry](bugs/flood-silences-sentry.md)
 - [Without `fusectl`, a flood of reads ahead got a node fenced](bugs/flood-without-fusectl.md)
+- [A folder's rename published a lost write](bugs/folders-rename-publishes-lost-write.md)
 - [`format` destroyed another file system without `--force`](bugs/format-destroys-other-file-system.md)
 - [`format --force` could take the ledger back, so that nodes refused the new volume as old](bugs/format-takes-ledger-back.md)
 - [`format` waited in silence for a device that was in use, and formatted it when its holder let go](bugs/format-waits-for-busy-device.md)
@@ -666,6 +665,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A file is run and open for writing at once if a master is full, or the node that runs it is fenced](bugs/full-master-loses-etxtbsy.md)
 - [With `/run` full, a crash's losses are not reported, and a lock's holder lives on](bugs/full-run-hides-loss.md)
 - [Journals used up the store's reserve](bugs/full-store-journals-eat-reserve.md)
+- [A full tree fails a program that only reads through `O_RDWR`](bugs/full-tree-fails-copies.md)
 - [A full volume turned advances into data](bugs/full-volume-keeps-advances.md)
 - [A semaphore or mutex in a mapped file wakes no waiter on another node](bugs/futex-stays-on-its-node.md)
 - [The manual's NFS-Ganesha let a barred user read](bugs/ganesha-ignores-lists.md)
@@ -766,8 +766,11 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`sendfile` stops at a file's old end while one of its pages is locked](bugs/locked-page-keeps-old-end.md)
 - [`locks PATH` shows nothing if the path is on a bind mount of a folder](bugs/locks-misreads-path-on-bind-mount.md)
 - [The connection was aborted before the kernel's cache was empty](bugs/lone-daemon-stale-mapping.md)
+- [Nodes that outlive the store and most masters believe a copy that lacks another node's last sync](bugs/lone-master-misses-old-copy.md)
 - [A lone writer's loss is told only on its own machine](bugs/lone-writer-hides-loss.md): as on ext4
 - [An append of over 1 MiB or 256 segments was torn](bugs/long-append-is-torn.md)
+- [A user's long appends could take any amount of the daemon's memory](bugs/long-append-passes-users-share.md)
+- [A long append undid another node's truncate in its kernel](bugs/long-append-undoes-truncate-in-kernel.md)
 - [A user with no right to a file made others' mappings of it give `SIGBUS`](bugs/long-maps-deny-others-pages.md)
 - [A store outage of ten minutes fenced a node](bugs/long-outage-fences-holder.md)
 - [An outage of every server kills programs whose locks were never lost](bugs/long-outage-kills-holders.md)
@@ -797,6 +800,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A reader is killed with a lock's holders, after all of its node's processes were](bugs/massacre-kills-readers.md)
 - [A master that cannot reach etcd can keep a dead node from being fenced](bugs/master-without-etcd-vetoes-fencing.md)
 - [Another member's message could abort a node](bugs/members-message-aborts-node.md)
+- [Rewriting an unreadable sector gave a good sum to a changed byte beside it](bugs/mended-sector-blesses-its-neighbour.md)
 - [A crashed daemon keeps its locks if its fencing starts a second late](bugs/missed-farewell-keeps-locks.md)
 - [A mistyped fence agent passed in silence](bugs/mistyped-fence-agent-stops-farm.md)
 - [`mkdir` of a name that existed gave `ESTALE`](bugs/mkdir-gives-estale.md)
@@ -812,6 +816,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`up` never mounts again after its container is replaced](bugs/new-container-waits-for-proof.md)
 - [Once etcd has lost its data, a frozen machine that is not listed keeps its power, and reads old data](bugs/new-era-spares-unclean-machine.md)
 - [Once etcd has lost its data, a machine's second mount vouches for a first that reads old data](bugs/new-era-trusts-second-mount.md)
+- [A new limit misses the holes that are already mapped](bugs/new-limit-misses-mapped-holes.md)
 - [A volume that had just been mounted was too busy to unmount](bugs/new-mount-is-busy.md)
 - [A new mount kills the holders of locks that were never lost](bugs/new-mount-kills-live-holders.md)
 - [A new mount reported the loss of a healthy node's changes](bugs/new-mount-raises-false-alarm.md)
@@ -830,6 +835,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`nice rm` of a cached file got the node fenced](bugs/nice-rm-fences-node.md)
 - [With no fence agent, a failed machine can show old data](bugs/no-fence-agent.md)
 - [Some calls gave false errors on a kernel that shows no stacks](bugs/no-stacks-give-false-errors.md)
+- [A node that is stopped while the masters are away cannot leave](bugs/node-cannot-leave-without-masters.md)
 - [Nodes on the servers' machines were fenced with no fault caused](bugs/nodes-beside-servers-are-fenced.md)
 - [The masters' notes refuse a store whose damaged log was given up on purpose](bugs/notes-refuse-skipped-log.md)
 - [A short pause while the disk's flushes stalled got a node fenced](bugs/notice-in-a-stall-fences-node.md)
@@ -837,6 +843,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`remove` and `locks` fail on a machine with a mount whose name is not UTF-8](bugs/odd-mount-name-stops-remove.md)
 - [A lock that outlived its close when a node was slow](bugs/ofd-lock-outlives-close.md)
 - [A slightly old copy of the store can be believed, and the right disk then refused](bugs/old-copy-displaces-right-disk.md)
+- [A copy of the store that lacks a change by NFS is believed](bugs/old-copy-lacks-what-gateway-confirmed.md)
 - [Debian 12's own NFS-Ganesha lets a barred user read](bugs/old-ganesha-ignores-lists.md)
 - [An old copy of an inode showed another file's data](bugs/old-inode-shows-other-file.md)
 - [On old kernels, a recall went on without waiting for writeback](bugs/old-kernel-recall-goes-on.md)
@@ -859,6 +866,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Nodes took over a mebibyte more than a full store had room for](bugs/old-share-overfills-store.md)
 - [A dead node's locks never move if the fence agent fails on one other node](bugs/one-bad-agent-blocks-fencing.md)
 - [One IPv6 address among the clients shuts NFS for all](bugs/one-ipv6-client-shuts-nfs-for-all.md)
+- [One wrong read kept failing appends](bugs/one-misread-keeps-failing-appends.md)
 - [One machine's reboot is taken for the farm's power cut](bugs/one-reboot-is-taken-for-power-cut.md)
 - [One slow write at the store got half of the nodes fenced](bugs/one-slow-write-fences-nodes.md)
 - [One name in `cluster.toml` that does not resolve stops every command and mount](bugs/one-unknown-name-stops-every-command.md)
@@ -881,6 +889,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node whose flushes alone stalled was never fenced](bugs/own-flushes-stall.md)
 - [A daemon's own stall hid a long queue, and calls outlasted 30 s](bugs/own-stall-hides-long-queue.md)
 - [Any sleep in state D was taken for an old call](bugs/own-thread-taken-for-overdue-call.md)
+- [Painters that fill the store lose their last stores](bugs/painters-overfill-store.md)
 - [A file was freed though `O_PATH` held it](bugs/path-descriptor-loses-replaced-file.md)
 - [A directory's file handle can give `ESTALE` if its node pauses while another renames it](bugs/pause-makes-directorys-handle-stale.md)
 - [A direct read that ended while the daemon was paused lost its store in silence](bugs/paused-daemon-loses-pinned-store.md)
@@ -901,6 +910,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Pruning a snapshot killed the programs that had a lock in it](bugs/pruning-kills-readers-with-locks.md)
 - [On a published file, a `flock` and a description's lock are one lock](bugs/published-flock-drops-description-lock.md)
 - [A short page that lowered the kernel's size unseen](bugs/punch-beside-shrink.md)
+- [A punch could not mend a damaged last block](bugs/punch-cannot-mend-last-block.md)
 - [A punch that starts or ends within a page can wipe a store that another thread makes during the call](bugs/punch-edge-is-not-atomic.md)
 - [A punch made plain reads give `EIO`](bugs/punch-fails-plain-readers.md)
 - [A writeback that waited for a punch through a whole outage](bugs/punch-holds-up-writeback.md)
@@ -937,6 +947,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A tool that reconnects across a whole mount makes a damaged copy](bugs/reconnecting-copy-is-damaged.md)
 - [A path that carried nothing got a healthy node fenced](bugs/recovering-path-fences-node.md)
 - [Ceph 18.2.0 to 18.2.4 could keep every node out](bugs/reef-score-stops-join.md)
+- [An append that had landed whole reported 255 bytes](bugs/refused-piece-doubles-append.md)
 - [One `EDQUOT` failed the next append on every other node](bugs/refused-write-fails-other-nodes-append.md)
 - [A zeroing that is refused has still extended the file](bugs/refused-zeroing-grows-file.md)
 - [Growing a restored volume brought back the groups that it had abandoned](bugs/regrown-volume-revives-groups.md)
@@ -996,6 +1007,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A write through an `io_uring` gave `EAGAIN` at an old end](bugs/ring-write-gives-eagain.md): a write through an `io_uring` gave `EAGAIN` at an old end, and so did racing appends
 - [A ring's `writev` of many short segments could be split](bugs/ring-writev-is-split.md)
 - [One rotten sector fails reads of its sound neighbours](bugs/rot-fails-sound-neighbours.md)
+- [A rotten sector of a hot file failed the sound pages before it](bugs/rot-in-hot-file-fails-sound-pages.md)
 - [Rot in a journal's last record lost fsynced changes silently](bugs/rot-in-last-record.md)
 - [The schedule could prune its newest snapshot, and two servers all of them](bugs/rotation-can-prune-the-newest.md)
 - [A rotten inode is taken for a deleted one](bugs/rotten-inode-looks-deleted.md)
@@ -1009,6 +1021,9 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`scan --json` leaves out folders whose names differ only in bytes that are not UTF-8](bugs/scan-json-drops-latin-1-folders.md)
 - [An on-access virus scanner got healthy nodes fenced](bugs/scanner-stalls-node.md)
 - [An allocation on a full volume gave `EIO` in place of `ENOSPC`](bugs/scraps-give-eio.md)
+- [`scrub` missed rot behind the block store's cache](bugs/scrub-misses-rot-behind-stores-cache.md)
+- [`scrub` missed what was renamed meanwhile](bugs/scrub-misses-what-is-renamed.md)
+- [`scrub` passed after a lazy unmount](bugs/scrub-passes-after-lazy-unmount.md)
 - [Searches of the machine's threads waited for the table of mounts](bugs/searches-wait-for-mount-table.md)
 - [A second mount spared a machine the fence agent](bugs/second-mount-spares-fence-agent.md)
 - [`SEEK_END` could count a failed append](bugs/seek-end-counts-failed-appends.md)
@@ -1163,6 +1178,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A disk goes back by more than the manual's 5 s](bugs/unnoted-disk-goes-back-far.md)
 - [A program whose file was out of reach runs new bytes before it is killed](bugs/unreachable-program-runs-new-bytes.md)
 - [A block that the disk cannot read stopped `fsck` and `grow` with no advice](bugs/unreadable-block-stops-repair.md)
+- [A block that the disk cannot read stops a replay](bugs/unreadable-block-stops-replay.md)
 - [With one unreadable group header, a full volume stalled a mapped file](bugs/unreadable-header-stalls-full-volume.md)
 - [One block that the disk could not read stopped every recovery](bugs/unreadable-sector-stops-farm.md)
 - [A thread that could not be looked at was taken to have ended](bugs/unreadable-thread-taken-for-ended.md)
@@ -1191,11 +1207,13 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A watchdog that would reset nothing counted as proof](bugs/watchdog-that-cannot-reset-is-proof.md)
 - [A file that only a watch kept in the kernel missed its new owner and list](bugs/watched-file-keeps-old-owner.md)
 - [A fenced node's write could land, and a failed agent was ignored](bugs/weak-reservations-late-write.md)
+- [One long write could not mend a damaged file](bugs/whole-rewrite-cannot-mend-damage.md)
 - [A new inode that the disk wiped could look deleted](bugs/wiped-young-inode-looks-deleted.md)
 - [An inode's first witness could not be written on a full pool](bugs/witness-waits-on-full-pool.md)
 - [A workstation's append brings an old page back](bugs/workstations-append-brings-old-page-back.md): as on ext4
 - [A workstation's append overwrites the farm's line](bugs/workstations-append-overwrites-line.md): as on ext4
 - [A workstation's `flock` does not exclude the farm's](bugs/workstations-flock-two-holders.md)
+- [A write on a rotten sector got its healthy node fenced](bugs/write-on-rot-fences-its-node.md)
 - [A call waited for one writeback after another](bugs/writebacks-wait-in-turn.md)
 - [After a crash, a synced young file had times from before it was made](bugs/young-file-has-early-times.md)
 - [A cached read shows zeros past the end](bugs/zeros-past-the-end.md): as on ext4
