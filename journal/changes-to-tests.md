@@ -1709,10 +1709,11 @@ With [syncs that wait for the masters' notes](noting-the-disks-marks.md). No sec
 - `held-writeback-may-wait` waited for its writeback by `msync`, which now needs a master. It waits by `close`, with the same limit.
 - `waiting-node-refuses-right-disk` had its node wait because the folder was a copy, which no longer makes it wait. It now waits because two masters are away.
 
-With [the fixes for damage](bugs/write-on-rot-fences-its-node.md). No second reader has checked these yet.
+With [the fixes for damage](bugs/write-on-rot-fences-its-node.md), checked by a second model. The first narrows P296, and must: with one sum for 4 KiB, new bytes over a rotten sector look just like a changed neighbour, so the old test and P381 could not both hold. It keeps each of its refusals. The second is stricter than it was.
 
 - `rotten-sector-cannot-be-rewritten` demanded that new bytes over one rotten sector succeed, which is [how a changed neighbour got a good sum](bugs/mended-sector-blesses-its-neighbour.md). It now demands that a write and a punch which put back the old bytes succeed, that new bytes give `EIO`, and that a whole block of them succeeds.
 - `whole-rewrite-cannot-mend-damage` differs from the tester's script. It writes new bytes, and requires full counts and a clean scrub.
+- The recorder's upgrade scrubs under load, and now also takes status 3 if [changing folders](bugs/scrub-passes-though-a-file-eludes-it.md) are its only reason. That second model made this change, and nobody has checked or run it.
 - `full-btrfs-aborts-store` and `snapshot-shares-stores-reserve` have a host of 1 GiB, since [their first 300 MiB need not fit in 700](bugs/btrfs-store-refuses-for-a-moment.md). Both fill it afterwards, as before. The first now asserts that, and the second no longer tries a refused write again.
 With [the refusal of watchdogs that reset nothing](bugs/watchdog-that-cannot-reset-is-proof.md), checked by a second model.
 

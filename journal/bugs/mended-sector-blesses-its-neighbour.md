@@ -20,6 +20,8 @@ The sum covers 4 KiB, so it was skipped if any sector was unreadable. The write 
 
 So one sector can still be mended with the bytes that it had. Other bytes need the whole block: nothing can tell them from a changed neighbour. To keep such a block with no sum was no way out, since it would be believed.
 
+A second model read the change and its test, and found no way past the rule.
+
 ## The cost
 
 No event. A write of new bytes over just a rotten sector, or a truncate just before one, now gives `EIO`, as P448 says.

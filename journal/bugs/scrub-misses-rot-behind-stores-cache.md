@@ -18,7 +18,7 @@ A scrub made ordinary reads, which the store answers from its host's page cache.
 
 A scrub's reads have a flag (`OnRot::Seek`), for which the store reads the data and its own sums with `O_DIRECT`. The flag is two old ones together, so an old store takes it for an ordinary read. An upgrade restarts the store before the nodes.
 
-Nothing was tried against the caches inside Ceph's OSDs or an array. Those have scrubs of their own.
+Nothing was tried against the caches inside Ceph's OSDs or an array. Those have scrubs of their own. A second model read the change, and listed [what stays](scrub-believes-other-caches.md).
 
 ## The cost
 

@@ -20,7 +20,7 @@ The walk goes by descriptors (`cli::scrub::walk`). Those of files are `O_PATH`, 
 It remembers each inode, and lists everything again until no folder has changed between two passes. That proves that it has missed nothing.
 
 A farm at work never gives that proof, so five passes end it too. Whatever two passes have listed but not found is then reported as not checked.
-To be missed, a file must slip past all five listings, by a move during each. To fail every scrub of a busy farm was the other option. A walk by inode numbers would close the gap for whole volumes, and needs a new request.
+To be missed, a file must slip past all five listings, by a move during each. A second model [showed that](scrub-passes-though-a-file-eludes-it.md), and such a scrub now exits with 3. A walk by inode numbers would close the gap for whole volumes, and needs a new request.
 
 ## The cost
 

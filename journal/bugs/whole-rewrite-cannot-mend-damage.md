@@ -24,6 +24,8 @@ A short write at the block's edge was the other option, but programs that write 
 If the call is cut short just there, its count includes the withheld bytes. The block then still gives `EIO`, and so does a write that goes on from there, unless it mends the block.
 A call that the node cannot look into, such as one by `io_uring`, still gets `EIO`.
 
+A second model attacked it with `pwritev`, calls that end in a damaged block, and a faulty buffer. Only the last gave [a false count](cut-write-counts-withheld-bytes.md).
+
 ## The cost
 
 None without damage.

@@ -26,6 +26,8 @@ For data that gives `DamagedData`, as a wrong checksum does, so hosts, tails and
 
 A host's second look goes page by page, since the disk fails a whole run for one sector. While a 0.7.0 node is the host, it still does as it did.
 
+A second model attacked it with reads that fail at random under mapped stores, also while their host was killed, and with a dead host's log whose last block cannot be read. No store was lost and nobody hung. Unsynced appends to that block were dropped, and `fsync` said so.
+
 ## The cost
 
 No event in a task that meets no bad sector. After a failed read, up to three more.

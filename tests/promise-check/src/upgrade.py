@@ -158,7 +158,8 @@ class Upgrade(Farm, Servers):
         found, said = self.command(release, *words.split())
         with open(f"{self.c}/log/operator", "a") as log:
             print(f"$ {release} {words}\n{said}[{found}]", file=log)
-        if found != status or saying not in said:
+        is_busy_scrub = (status, found) == (0, 3) and "Folders kept changing" in said and "no checksums" not in said
+        if found != status and not is_busy_scrub or saying not in said:
             self.trouble(f"a command fails ({release} {words.split()[0]})", f"{words}: wanted {status} and {saying!r}, got {found}: {said[-1500:]}")
 
     def await_health(self, after: str) -> None:

@@ -21,7 +21,8 @@ use crate::{AlreadyReported, progress, wording};
 
 pub const HELP: &str = "\
 Exits with 0 if all is sound, 1 if a file is damaged or could not be checked, \
-and 3 if all that could be checked is sound, but some data still has no checksums.";
+and 3 if all that could be checked is sound, but some data still has no checksums, \
+or folders kept changing, so that a moving file may have been missed.";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -91,7 +92,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
             .note_failure(&path, &io::Error::other("it keeps moving; scrub it when it is at rest"));
     }
     scrub.bar.finish_and_clear();
-    scrub.tally.conclude()
+    scrub.tally.conclude(lock().has_listed_all())
 }
 
 impl Scrub {
@@ -148,7 +149,7 @@ fn step(file: &OwnedFd, offset: u64) -> io::Result<Scrubbed> {
 }
 
 impl Tally {
-    fn conclude(self) -> Result<()> {
+    fn conclude(self, has_listed_all: bool) -> Result<()> {
         let (damaged, unchecked) =
             (self.damaged_files.into_inner(), self.unchecked_paths.into_inner());
         let (filled, unsummed) = (self.filled_bytes.into_inner(), self.unsummed_bytes.into_inner());
@@ -165,11 +166,16 @@ impl Tally {
                 BinaryBytes(unsummed)
             );
         }
+        if !has_listed_all {
+            println!(
+                "Folders kept changing, so a file that moved during each listing may have been missed. To be sure, scrub the busy folders' tree when it is at rest."
+            );
+        }
         if damaged > 0 {
             println!("Restore each damaged file from a backup, or delete it.");
         }
         match (damaged + unchecked, unsummed) {
-            (0, 0) => Ok(()),
+            (0, 0) if has_listed_all => Ok(()),
             (0, _) => Err(NeedsAttention.into()),
             _ => Err(AlreadyReported.into()),
         }

@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{CWD, Dir, DirEntry, FileType, Mode, OFlags, Stat, fstat, openat};
 use rustix::io::Errno;
 
-/// A farm at work always changes some folder. To be missed, a file must move during each of these.
+/// A farm at work may always be changing some folder.
 const MOST_PASSES: u32 = 5;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -84,6 +84,7 @@ pub struct Walk {
     passes: u32,
     pass: Pass,
     earlier_digest: Option<u64>,
+    has_listed_all: bool,
     /// The files that have been handed out, and whatever has been reported as a failure.
     done: HashSet<Id>,
     lost: BTreeMap<Id, Lost>,
@@ -100,9 +101,16 @@ impl Walk {
     pub fn begin_pass(&mut self) -> bool {
         let ended = std::mem::take(&mut self.pass);
         let digest = (self.passes > 0).then(|| ended.digest.finish());
-        let is_at_rest = digest.is_some() && digest == self.earlier_digest && !ended.has_news;
+        let is_unchanged = digest.is_some() && digest == self.earlier_digest;
+        let is_at_rest = is_unchanged && !ended.has_news;
+        self.has_listed_all |= is_unchanged;
         (self.earlier_digest, self.passes) = (digest, self.passes + 1);
         !is_at_rest && self.passes <= MOST_PASSES
+    }
+
+    /// Otherwise folders have changed between every two passes, so a file may have slipped past all.
+    pub fn has_listed_all(&self) -> bool {
+        self.has_listed_all
     }
 
     pub fn note_lost(&mut self, id: Id, path: PathBuf) {

@@ -48,6 +48,12 @@ struct Holdings {
 /// One block's part in a sealed commit. `None` if the commit frees it.
 pub(super) struct Sealed(u64, Option<Bytes>);
 
+impl Sealed {
+    pub(super) fn address(&self) -> u64 {
+        self.0
+    }
+}
+
 pub(super) struct Cache {
     blocks: FxHashMap<u64, Block>,
     owners: FxHashMap<Owner, Holdings>,
@@ -296,7 +302,8 @@ impl Cache {
             let block = self.blocks.get_mut(address).expect("changed blocks stay cached");
             if let Some(mut image) = block.sealed.as_ref().and_then(|it| amend(block.owner, it)) {
                 seal(&mut image);
-                record.change(*address, block.sealed.as_deref(), &image);
+                // Whole, since this may be the only change of the block that a replay finds.
+                record.change(*address, None, &image);
                 block.sealed = Some(image.into());
             }
         }
@@ -414,11 +421,12 @@ impl Cache {
         self.blocks[&address].durable.clone().expect("only durable blocks are placed")
     }
 
-    pub(super) fn note_placed(&mut self, address: u64) {
+    /// Returns the commit that gave the block whole, if a later one has changed it.
+    pub(super) fn note_placed(&mut self, address: u64) -> Option<u64> {
         let block = self.blocks.get_mut(&address).expect("unplaced blocks stay cached");
-        if let Some(commit) = block.unplaced_since.take() {
-            self.unplaced.remove(&(commit, address));
-        }
+        let commit = block.unplaced_since.take()?;
+        self.unplaced.remove(&(commit, address));
+        (block.last_commit > commit).then_some(commit)
     }
 
     pub(super) fn note_forgotten(&mut self, owner: Owner, address: u64) {
@@ -506,7 +514,7 @@ mod tests {
         cache.change([(inode, image(2), false)]);
         cache.free(leaf.address);
         let placed = cache.next_placements(u64::MAX, 1);
-        placed.iter().for_each(|&address| cache.note_placed(address));
+        placed.iter().for_each(|&address| _ = cache.note_placed(address));
         commit(&mut cache);
         assert!(
             placed.contains(&leaf.address) || cache.unplaced_cuts(1) == [file],

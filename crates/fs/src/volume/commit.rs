@@ -23,6 +23,7 @@ use glockworks_disk::{DiskError, Steps};
 use glockworks_format::BLOCK_BYTES;
 use glockworks_format::journal::{Mark, RecordBuilder, Ring, Write};
 
+use super::cache::Sealed;
 use super::overwrites::{Overwrites, Writes};
 use super::{BLOCK, Owner, PatientDisk, Settling, Storage};
 
@@ -71,11 +72,21 @@ pub(crate) struct Committer<'a> {
     starts: VecDeque<(u64, Mark)>,
     /// The data blocks that the last record has copies of.
     copied: Vec<u64>,
+    /// Blocks that are in place, each with the commit that gave it whole. The tail stays behind that
+    /// until a record has forgotten the block, or a replay would read it to apply its later changes.
+    placed: BTreeMap<u64, u64>,
 }
 
 impl<'a> Committer<'a> {
     pub(crate) fn new(storage: &'a Storage, disk: &'a PatientDisk, ring: Ring) -> Self {
-        Self { storage, disk, ring, starts: VecDeque::new(), copied: Vec::new() }
+        Self {
+            storage,
+            disk,
+            ring,
+            starts: VecDeque::new(),
+            copied: Vec::new(),
+            placed: BTreeMap::new(),
+        }
     }
 
     /// Returns only if the disk fails, after which this node must never let a lock go.
@@ -109,8 +120,9 @@ impl<'a> Committer<'a> {
     /// No less than the next commit takes of the ring.
     fn room_needed(&self) -> u64 {
         // A record also holds what it forgets, and its last sector's padding.
-        let needed =
-            self.storage.cache.borrow().gathered_bytes() as u64 + self.ring.capacity_bytes() / 8;
+        let entries = self.storage.cache.borrow().gathered_bytes()
+            + self.placed.len() * RecordBuilder::change_bytes_max(0);
+        let needed = entries as u64 + self.ring.capacity_bytes() / 8;
         // The copies of overwrites take no more than that again, and nor does their withdrawal.
         if self.storage.buffer.borrow().overwrites.is_empty() { needed } else { 2 * needed }
     }
@@ -144,6 +156,11 @@ impl<'a> Committer<'a> {
         let has_overwrites = !storage.buffer.borrow().overwrites.is_empty();
         let (carried, withdrawal) = self.plan_overwrites();
         let changes = storage.cache.borrow_mut().seal(&mut record, &placing, all_whole);
+        self.drop_placed(&changes);
+        // This is never worth a record of its own, or the emptying of the ring.
+        if !record.is_empty() && !all_whole {
+            std::mem::take(&mut self.placed).into_keys().for_each(|address| record.forget(address));
+        }
         let is_stream = std::mem::take(&mut storage.buffer.borrow_mut().has_stream);
         let mut first = storage.buffer.borrow_mut().seal();
         storage.progress.raise();
@@ -195,12 +212,22 @@ impl<'a> Committer<'a> {
 
         storage.buffer.borrow_mut().note_written();
         let mut cache = storage.cache.borrow_mut();
-        placing.into_iter().for_each(|address| cache.note_placed(address));
+        let placed = placing.into_iter().filter_map(|it| Some((it, cache.note_placed(it)?)));
+        self.placed.extend(placed);
+        self.drop_placed(&changes);
         for (owner, address) in forgetting {
+            self.placed.remove(&address);
             cache.note_forgotten(owner, address);
         }
         cache.note_durable(number, changes);
         Ok(())
+    }
+
+    /// A block that has changed again is whole in a newer record, which must not be forgotten.
+    fn drop_placed(&mut self, changes: &[Sealed]) {
+        for change in changes {
+            self.placed.remove(&change.address());
+        }
     }
 
     /// Returns those that the record will carry, and the withdrawal that the others need.
@@ -296,6 +323,7 @@ impl<'a> Committer<'a> {
     fn furthest_tail(&self) -> (u64, Mark) {
         let cache = self.storage.cache.borrow();
         let commit = cache.oldest_unplaced().unwrap_or(cache.durable() + 1);
+        let commit = self.placed.values().copied().fold(commit, u64::min);
         let index = self.starts.partition_point(|&(earlier, _)| earlier < commit);
         (commit, self.starts.get(index).map_or(self.ring.head(), |&(_, mark)| mark))
     }
@@ -331,9 +359,10 @@ impl<'a> Committer<'a> {
                 ..Steps::default()
             })
             .await?;
-        placing
-            .into_iter()
-            .for_each(|address| self.storage.cache.borrow_mut().note_placed(address));
+        for address in placing {
+            self.storage.cache.borrow_mut().note_placed(address);
+        }
+        self.placed.clear();
         let (commit, mark) = self.furthest_tail();
         self.write_header(self.ring.header(mark)).await?;
         self.note_tail(commit, mark);
