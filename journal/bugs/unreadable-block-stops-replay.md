@@ -19,7 +19,19 @@ A record gives only the bytes that differ, so the replay must read the rest.
 A block's first change since it was put in place gives all of the block. The replay then only writes it, which keeps the change, and on most disks mends the sector. The format had such entries already, for new blocks.
 A record for which the ring may have to be emptied gives all of every block, since those are all put in place first. No test reaches that case with a bad sector.
 
+A second model, as a tester, showed that this was not enough. A block is put in place with its later changes, and the tail then passed its whole image but not those. The replay read the block for them. That stopped 2 of 3 replays after 1,500 files, each changed twice.
+So the next record now forgets such a block, and the tail waits for that record (`Committer::placed`). To forget it in the commit that places it would have cost a record for each reader's demote. A withdrawal of sums had the same gap, by reading, and now gives its blocks whole.
+
+That model also killed nodes of a farm mixed with 0.7.0 in storms on the smallest journal, and crashed the whole farm twice. All 9,437 synced files were right, and `fsck` was clean.
+
 ## The cost
+
+For a task of the main job, on 4 nodes with journals of 2 MiB, at 150 tasks a second for 40 s, in one run each:
+
+| | Bytes written | Writes | Flushes | Reads |
+|---|---|---|---|---|
+| Before whole blocks were always given | 153,277 | 5.09 | 1.07 | 4.42 |
+| After, with the other fixes that came meanwhile | 159,730 | 5.09 | 1.07 | 4.50 |
 
 Zeros take no room, and a block is put in place about every 30 s, so this costs little in a task. Until 0.8.0 it was done only while a ring was under 3/16 full, for the sake of storms.
 
@@ -37,4 +49,4 @@ Such a cure must keep the change somewhere until the sector can be read, and kee
 
 ## The test
 
-[`unreadable-block-stops-replay`](../../tests/bugs/stuck/unreadable-block-stops-replay.py) and [`unreadable-block-stops-busy-replay`](../../tests/bugs/stuck/unreadable-block-stops-busy-replay.py) pass.
+[`unreadable-block-stops-replay`](../../tests/bugs/stuck/unreadable-block-stops-replay.py) and [`unreadable-block-stops-busy-replay`](../../tests/bugs/stuck/unreadable-block-stops-busy-replay.py) pass. [`unreadable-placed-block-stops-replay`](../../tests/bugs/stuck/unreadable-placed-block-stops-replay.py) fails without the forgetting.
