@@ -16,7 +16,13 @@ fn machines_lose_their_power_when_they_must_and_only_then() {
 
 #[test]
 fn files_match_the_model_between_the_two_stages_of_a_fencing() {
-    let tally = common::run_seeds(Subject::Stages, 0..40);
+    let mut tally = common::run_seeds(Subject::Stages, 0..40);
+    // Few seeds have a reset, and any change to the nodes' requests moves it to others.
+    for first in (40..400).step_by(8) {
+        if tally.get("resets by a watchdog") == 0 {
+            tally.merge(common::run_seeds(Subject::Stages, first..first + 8));
+        }
+    }
     for what in [
         "inquiries about the locks of the dead",
         "members seen between the two stages",

@@ -22,12 +22,19 @@ def keep_the_farm_busy() -> None:
         save(M[0] + "/shot/new", bytes(100_000)), save(M[1] + "/shot/new", b"again"), os.unlink(M[1] + "/shot/new")
 
 
+def finds_nothing(mount: str) -> bool:
+    """While folders keep changing, it cannot know that it has seen every file."""
+    scrub = gw("scrub", mount)
+    status = 3 if "Folders kept changing" in scrub.stdout else 0
+    return scrub.returncode == status and "Damaged files: 0. Not checked: 0." in scrub.stdout and "no checksums" not in scrub.stdout
+
+
 os.mkdir(M[0] + "/shot"), save(M[0] + "/log", LINE)
 for name, data in FRAMES.items():
     save(M[0] + name, data)
 os.symlink("frame-2", M[0] + "/shot/latest"), os.mkfifo(M[0] + "/shot/pipe")
 farm = fork(keep_the_farm_busy)
-assert gw("scrub", M[1]).returncode == 0
+assert finds_nothing(M[1])
 assert "not on a mount" in gw("scrub", "/dev/shm").stderr
 
 flip_on_device(FRAMES["/shot/frame-2"][2 << 20:][:4096]), flip_on_device(LINE)
@@ -42,7 +49,9 @@ assert named == [f"damaged: {M[1]}/log: bytes 0-4095", f"damaged: {M[1]}/shot/fr
 assert scrub.returncode == 1
 
 save(M[1] + "/shot/frame-2", FRAMES["/shot/frame-2"]), save(M[1] + "/log", LINE)
-assert gw("scrub", M[0]).returncode == 0
+assert finds_nothing(M[0]) and gw("scrub", M[0] + "/log", *(M[0] + name for name in FRAMES)).returncode == 0
 assert all(open(M[0] + name, "rb").read() == data for name, data in FRAMES.items())
 assert os.waitpid(farm, os.WNOHANG)[0] == 0, "the farm has had an error"
+os.kill(farm, signal.SIGKILL), wait(farm)
+assert gw("scrub", M[0]).returncode == 0
 verdict(False)
