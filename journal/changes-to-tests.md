@@ -1715,6 +1715,7 @@ With [the fixes for damage](bugs/write-on-rot-fences-its-node.md), checked by a 
 - `whole-rewrite-cannot-mend-damage` differs from the tester's script. It writes new bytes, and requires full counts and a clean scrub.
 - The recorder's upgrade scrubs under load, and now also takes status 3 if [changing folders](bugs/scrub-passes-though-a-file-eludes-it.md) are its only reason. So does `damaged-data-goes-unnamed`, which demanded 0 while a folder kept changing. It now also demands 0 for the named files under load, and for the whole volume at rest. That second model made these two changes. Nobody has checked them, and the recorder was not run.
 - `sim/power`'s test of the two stages failed beside [the forgetting of placed blocks](bugs/unreadable-block-stops-replay.md), only because none of its 40 seeds had a watchdog's reset. It keeps them and every assertion, and goes on to the next seeds until one has. No second reader has checked that.
+- The story `pauses_of_four_seconds_cost_a_node_nothing_while_they_are_rare` failed there too, at its check that the pauses were in the way: it left to luck whether the reader had the page. The reader now reads just before each pause. No second reader has checked that either.
 - `full-btrfs-aborts-store` and `snapshot-shares-stores-reserve` have a host of 1 GiB, since [their first 300 MiB need not fit in 700](bugs/btrfs-store-refuses-for-a-moment.md). Both fill it afterwards, as before. The first now asserts that, and the second no longer tries a refused write again.
 With [the refusal of watchdogs that reset nothing](bugs/watchdog-that-cannot-reset-is-proof.md), checked by a second model.
 

@@ -115,6 +115,8 @@ fn pauses_of_four_seconds_cost_a_node_nothing_while_they_are_rare() {
         let Some((log, [host, _, reader])) = hot_log(simulation, nodes).await else { return };
         let pauses = async {
             for _ in 0..3 {
+                // Between an append and the next read, a pause would be in nobody's way.
+                reader.does(Call::Read { inode: log, bytes: 0..u64::MAX, cached: true }).await;
                 Fault::Pause(reader.host).inflict(&simulation.farm, Duration::from_secs(4)).await;
                 seconds(8).await;
             }
