@@ -33,7 +33,7 @@ Samba and Ganesha expect the errors of a local disk. Samba [leaves out of a list
 Ganesha passes an `EIO` on as an error, which is a true answer, so it is left alone for that.
 
 A thread with `SIGKILL` pending never returns from its call, so nobody waits for the server to go.
-The server starts after the node, so its group's number is passed in a file. The gateway keeps that locked while the number is the server's, and each start makes a new one. So a supervisor that lingers cannot kill a successor's server, or a stranger.
+The server starts after the node, so its group's number is passed in a file. The gateway [and the server's processes](bugs/smb-listing-is-short-when-gateway-is-killed.md) keep that locked while the number is the server's, and each start makes a new one. So a supervisor that lingers cannot kill a successor's server, or a stranger.
 
 **Wrong guess:** I expected a plain kill of the node beside three listers to show the short listing on 0.7.0. In two runs it did not, since the gateway killed Samba in time. With the gateway paused it showed in two of two, so the tests pause it.
 

@@ -1700,6 +1700,7 @@ They no longer covered a reader with an `O_RDWR` handle, which [had broken](bugs
 |---|---|
 | The tests' NFS clients send from a port under 1024 | The gateway now refuses others. No check has changed |
 | `nfs-writes-folder-that-is-not-published` differs from the tester's script | The gateway now refuses to start, so it requires that refusal, follows its advice, and makes the same check twice |
+| `removal-on-gateway-ends-removals-for-good` lets the gateway's `remove` fail, if the tree then stays. No second reader has checked this | That `remove` now always fails, which left no verdict. The verdict on the farm's is the same, and 0.7.0 still shows it. `remove-is-refused-on-gateway` shows the refusal |
 | `lost-files-handle-gives-eio` makes its closed file with `mknod`, and `a_strangers_syncfs_does_not_use_up_the_error_of_a_program_whose_child_lost_a_change` truncates by path | Each must lose that change, and [a `close` now commits it](bugs/closed-truncate-comes-back.md). No check has changed |
 With [syncs that wait for the masters' notes](noting-the-disks-marks.md). A second model checked these three, and found each as strict as it can be now. The first old test did demand the loss. The second's `close` does wait for the mapped page: a node that was killed straight after it had saved the page. The third still has its node attached to the copy before the right folder comes, and still demands that it joins.
 | `lost-files-handle-gives-eio` makes its closed file with `mknod`, and `a_strangers_syncfs_does_not_use_up_the_error_of_a_program_whose_child_lost_a_change` truncates by path | Each must lose that change, and [a `close` now commits it](bugs/closed-truncate-comes-back.md). No check has changed. A second model checked both: the old ones needed a closed change to be lost, and the new ones still assert the loss before they judge |
@@ -1710,6 +1711,14 @@ With [syncs that wait for the masters' notes](noting-the-disks-marks.md). No sec
 - `waiting-node-refuses-right-disk` had its node wait because the folder was a copy, which no longer makes it wait. It now waits because two masters are away.
 
 - `full-btrfs-aborts-store` and `snapshot-shares-stores-reserve` have a host of 1 GiB, since [their first 300 MiB need not fit in 700](bugs/btrfs-store-refuses-for-a-moment.md). Both fill it afterwards, as before. The first now asserts that, and the second no longer tries a refused write again.
+
+A second model read those two, the first two rows of the table above, and two tests of the purge. **Each is as strict as before.**
+
+- Both btrfs scripts judge only once the host is full, and each has lost an excuse or gained a check. The old host was too small for the scene.
+- The NFS clients keep every check. `nfs-writes-folder-that-is-not-published` takes only the refusal with its advice, and still shows the bug if the gateway starts.
+- `find-picks-files-just-read` demanded that read-only and `noatime` mounts record nothing, which was [the loss](bugs/purge-takes-files-read-quietly.md). It now demands the opposite, and still compares whole sets.
+- `a_scan_chooses_files_by_owner_and_age…` aged files with `utime`, which is [a fresh copy](bugs/purge-takes-fresh-copies.md). Each old check has an exact counterpart.
+
 With [the refusal of watchdogs that reset nothing](bugs/watchdog-that-cannot-reset-is-proof.md), checked by a second model.
 
 - The mock watchdog now answers the request for its abilities, as every real one does. No check has changed, so its scripts are as strict as before.

@@ -25,3 +25,5 @@ A client that sends from a higher port is refused: one with `noresvport`, macOS 
 ## The test
 
 [`any-workstation-user-is-anybody-by-nfs`](../../tests/bugs/users/any-workstation-user-is-anybody-by-nfs.py) shows it on release 0.7.0, and passes now.
+
+A second model read the fix and ran its script, and found nothing. It made no attack of its own.

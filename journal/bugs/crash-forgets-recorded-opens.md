@@ -23,3 +23,5 @@ A replay reads one more sector for each inode, and skips most of those writes.
 ## The test
 
 `crash-forgets-recorded-opens`. It judges by `stat` on a node that has never looked, since the `chmod` alone now keeps the files out of a purge.
+
+A second model attacked the fix by killing a node that had just read 1,500 files, and with the other tools that rewrite inodes. Of those, [`hand-over` forgot opens](hand-over-forgets-recorded-opens.md).

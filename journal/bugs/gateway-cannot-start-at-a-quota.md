@@ -32,3 +32,5 @@ Nothing in a task.
 ## The test
 
 [`gateway-cannot-start-at-a-quota`](../../tests/bugs/stuck/gateway-cannot-start-at-a-quota.py).
+
+A second model attacked the fix with a frozen folder of the farm's, which is still refused.

@@ -21,3 +21,5 @@ The supervisor refused calls as soon as the node's main thread had gone. The gat
 ## The test
 
 [`gateways-crash-fails-nfs-calls`](../../tests/bugs/answers/gateways-crash-fails-nfs-calls.py) shows it on release 0.7.0, and passes now. It pauses the gateway's own process, so that one crash is enough.
+
+A second model attacked the fix with short pauses and a fencing of the node, which the server outlived. A gateway that is stopped in an outage of the disk, with a call waiting, took 60 s and exited with 1.

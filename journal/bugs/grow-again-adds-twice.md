@@ -29,3 +29,5 @@ Nothing in a task.
 ## The test
 
 [`grow-again-adds-twice`](../../tests/bugs/answers/grow-again-adds-twice.py).
+
+A second model attacked the fix with nine growths in a row, from none to 1G, and found nothing.

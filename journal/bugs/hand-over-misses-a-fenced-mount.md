@@ -28,3 +28,5 @@ Nothing, unless a node has been away through a repair or a hand-over. It then re
 ## The test
 
 [`hand-over-misses-a-fenced-mount`](../../tests/bugs/lost/hand-over-misses-a-fenced-mount.py) shows it on release 0.7.0, for a write and for a mapping, and passes now.
+
+A second model attacked the fix with a second fencing before the node served again, and with a fenced gateway whose folder went to the farm. Neither wrote there.

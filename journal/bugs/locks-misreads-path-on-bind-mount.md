@@ -33,3 +33,5 @@ Nothing in a task.
 ## The test
 
 [`locks-misreads-path-on-bind-mount`](../../tests/bugs/answers/locks-misreads-path-on-bind-mount.py).
+
+A second model read the fix and ran its script, and found nothing.

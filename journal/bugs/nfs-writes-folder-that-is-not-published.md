@@ -33,3 +33,5 @@ To withdraw one folder of several by NFS takes a `hand-over`, and so a stop of t
 ## The test
 
 [`nfs-writes-folder-that-is-not-published`](../../tests/bugs/users/nfs-writes-folder-that-is-not-published.py) shows it on release 0.7.0, and passes now. It also follows the refusal's advice.
+
+A second model attacked the fix with a damaged folder at the top, and with one that a frozen node held. The gateway started, in the second case after that node's fencing.

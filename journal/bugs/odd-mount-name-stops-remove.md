@@ -32,3 +32,5 @@ Nothing in a task.
 ## The test
 
 [`odd-mount-name-stops-remove`](../../tests/bugs/answers/odd-mount-name-stops-remove.py).
+
+A second model read the fix and ran its script, and found nothing. It made no attack of its own.

@@ -23,3 +23,5 @@ Nothing for a file that has changed within a day.
 ## The test
 
 `purge-takes-file-that-was-hot`.
+
+A second model read the fix and ran its script, and found nothing. It made no attack of its own.

@@ -25,3 +25,5 @@ One look at the stack for each `O_NOATIME` open of a file whose time is a day ol
 ## The test
 
 `purge-takes-files-read-quietly`. `find-picks-files-just-read` now expects those opens to be recorded.
+
+A second model attacked the fix with reads by NFS 3, NFS 4 and SMB, which are all recorded.

@@ -23,3 +23,5 @@ Nothing in a task.
 ## The test
 
 `purge-takes-fresh-copies`. Tests can no longer age a file with `utime`, so a farm whose clock is behind makes it. `a_scan_chooses_files_by_owner_and_age…` does the same, and keeps its checks. Its link and pipe are now old from the start, so they appear in its lists and in one count.
+
+A second model attacked the fix with a read just before an unmount or a crash, a full volume, a repair and reads through both gateways. It found [two](hand-over-forgets-recorded-opens.md) [older](purge-misses-a-days-later-opens.md) holes.

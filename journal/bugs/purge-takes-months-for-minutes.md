@@ -23,3 +23,5 @@ Nothing in a task.
 ## The test
 
 `a_scan_agrees_with_du_and_find…`, in its table of refusals.
+
+A second model attacked the fix with six spellings of an age, and found nothing.

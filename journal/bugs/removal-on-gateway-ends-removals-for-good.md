@@ -1,34 +1,26 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**`remove` cannot be used on a gateway's mount**. Use `rm -r` there."
-scripts = ["removal-on-gateway-ends-removals-for-good"]
+status = "fixed"
 +++
 
-# `remove` cannot be used on a gateway's mount
+# A `remove` on a gateway ended the farm's removals for good
 
-## How it shows
+## How it showed
 
-A model, as a tester of 0.7.0, found it.
-
-Root clears an old tree out of a published folder with `glockworks remove`, on the gateway's mount, as the manual says root may change those folders. It is the volume's first removal, and it works.
-From then on every `glockworks remove` on the farm fails with "Read-only file system", for the farm's own trees too.
-Nothing mends it. `.removals` now belongs to the gateway, so neither side can delete or rename it, and `hand-over` refuses a name that begins with a dot, even with the farm stopped.
-If the farm has had a removal first, the gateway's fails instead, so a published tree can never be given to `remove`.
-
-Right: `remove` works on any node (P410, P477), and `hand-over` gives any top folder back (P396).
-
-It takes plain use.
+A model, as a tester of 0.7.0, found it. Root gave a tree in a published folder to `glockworks remove`, on the gateway's mount, as the volume's first removal.
+From then on every `remove` on the farm failed with "Read-only file system". Neither side could delete or rename `.removals`, and `hand-over` refused a name that begins with a dot.
 
 ## The cause
 
-`Records::try_to_add` in crates/cli/src/remove/records.rs makes `.removals` in the root. `crosses_sides` in crates/mount/src/session/sides.rs takes any `mkdir` there by a gateway's root for the publishing of a folder.
-`folder_name` in crates/cli/src/gateway/mod.rs holds `hand-over` to the rules for a share's name.
+`remove` makes `.removals` at the top, and the gateway's node took any `mkdir` there by root for the publishing of a folder.
 
-## What was tried
+## The fix
 
-Nothing yet.
+[A gateway makes only the folders that it publishes](nfs-writes-folder-that-is-not-published.md), and `hand-over .removals --to-farm` mends a volume that has met this. So `remove` [always fails on a gateway](remove-is-refused-on-gateway.md).
+
+## The cost
+
+Nothing in a task.
 
 ## The test
 
-[`removal-on-gateway-ends-removals-for-good`](../../tests/bugs/answers/removal-on-gateway-ends-removals-for-good.py) is expected to fail.
+[`removal-on-gateway-ends-removals-for-good`](../../tests/bugs/answers/removal-on-gateway-ends-removals-for-good.py).

@@ -30,3 +30,5 @@ Nothing in a task.
 ## The test
 
 [`removals-cannot-be-listed-read-only`](../../tests/bugs/answers/removals-cannot-be-listed-read-only.py).
+
+A second model attacked the fix with a mounted snapshot, [which it had broken](removals-are-listed-from-snapshots.md).

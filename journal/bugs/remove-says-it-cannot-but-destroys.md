@@ -23,3 +23,5 @@ Nothing in a task.
 ## The test
 
 `remove-says-it-cannot-but-destroys`.
+
+A second model read the fix and ran its script, and found nothing. It made no attack of its own.

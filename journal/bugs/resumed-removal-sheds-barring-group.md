@@ -25,3 +25,5 @@ Nothing in a task.
 ## The test
 
 `resumed-removal-sheds-barring-group`.
+
+A second model read the fix and ran its script, and found nothing. It made no attack of its own.

@@ -32,3 +32,5 @@ Nothing in a task.
 ## The test
 
 [`scan-json-drops-latin-1-folders`](../../tests/bugs/answers/scan-json-drops-latin-1-folders.py).
+
+A second model attacked the fix with names that look like its own spelling, and found nothing.

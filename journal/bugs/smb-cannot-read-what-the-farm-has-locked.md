@@ -21,3 +21,5 @@ The same setting.
 ## The test
 
 [`smb-cannot-read-what-the-farm-has-locked`](../../tests/bugs/answers/smb-cannot-read-what-the-farm-has-locked.py) shows it on release 0.7.0, and passes now.
+
+A second model read the fix and ran its script, and found nothing. It made no attack of its own.

@@ -25,3 +25,5 @@ A workstation waits through an outage, and loses its connection where it got an 
 ## The test
 
 [`smb-listing-leaves-names-out-in-a-fault`](../../tests/bugs/wrong/smb-listing-leaves-names-out-in-a-fault.py) shows it on release 0.7.0, and passes now. So do [`smb-listing-is-short-without-masters`](../../tests/bugs/wrong/smb-listing-is-short-without-masters.py), which listed 256 frames of 1,500, and [`smb-listing-is-short-at-a-crash`](../../tests/bugs/wrong/smb-listing-is-short-at-a-crash.py).
+
+A second model attacked the fix with kills of the gateway and of the server, and with damaged inodes. It found [a short listing](smb-listing-is-short-when-gateway-is-killed.md), and [a cost of the fix](damaged-inode-ends-smb-connection.md).

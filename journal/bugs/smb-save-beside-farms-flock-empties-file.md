@@ -25,3 +25,5 @@ One workstation's lock no longer stops the reads and writes of another that asks
 ## The test
 
 [`smb-save-beside-farms-flock-empties-file`](../../tests/bugs/lost/smb-save-beside-farms-flock-empties-file.py) shows it on release 0.7.0, and passes now.
+
+A second model read the fix and ran its script, and found nothing. It made no attack of its own.

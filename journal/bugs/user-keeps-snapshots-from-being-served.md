@@ -29,3 +29,5 @@ Nothing in a task.
 ## The test
 
 [`user-keeps-snapshots-from-being-served`](../../tests/bugs/users/user-keeps-snapshots-from-being-served.py).
+
+A second model read the fix and ran its script, and found nothing. It made no attack of its own.

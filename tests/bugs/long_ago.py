@@ -5,7 +5,7 @@ CLOCK = {"LD_PRELOAD": "/usr/$LIB/faketime/libfaketimeMT.so.1", "FAKETIME": "-36
 
 
 def start_long_ago(*flags: str, **settings: str) -> None:
-    os.makedirs(DIR, 0o755), os.umask(0)
+    os.makedirs(DIR, 0o755, exist_ok=True), os.umask(0)
     subprocess.run([BIN, "up", DIR, "--nodes", str(len(M)), *flags], env=os.environ | CLOCK | settings, check=True, stdout=subprocess.DEVNULL, timeout=150)
 
 

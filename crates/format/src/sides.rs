@@ -192,7 +192,11 @@ async fn read_inode(volume: Reader<'_>, id: u64) -> Result<Bytes, HandOverError>
 
 async fn with_side(volume: Reader<'_>, id: u64, side: Side) -> Result<(u64, Bytes), HandOverError> {
     let mut sector = read_inode(volume, id).await?.to_vec();
-    Inode::view_mut(&mut sector).device.set(side.number());
+    let inode = Inode::view_mut(&mut sector);
+    inode.device.set(side.number());
+    // The witness has an open only for the version that this replaces.
+    let opened = volume.inode_witness(id).await?.and_then(|it| it.opened(inode));
+    inode.accessed = opened.unwrap_or(inode.accessed);
     seal(&mut sector);
     Ok((volume.geometry.inode_address(id), sector.into()))
 }

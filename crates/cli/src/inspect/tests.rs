@@ -15,6 +15,7 @@ fn a_path_is_taken_from_a_mount_or_else_from_the_volumes_root() {
             point: point.into(),
             kind: glockworks_mount::TYPES[0].into(),
             is_writable: true,
+            is_of_a_snapshot: false,
         });
     for (path, here, expected) in [
         ("/mnt/studio/shots/a", "/root", "/shots/a"),

@@ -9,6 +9,9 @@ use glockworks_machine::linux::mount_table::unescape;
 use nix::errno::Errno;
 use nix::mount::{MntFlags, umount2};
 
+/// In the mount table, a snapshot's name follows this.
+pub const SNAPSHOTS_SOURCE: &str = "glockworks@";
+
 pub struct Mount {
     /// The same for all mounts of one file system.
     pub device: Vec<u8>,
@@ -17,6 +20,7 @@ pub struct Mount {
     pub point: PathBuf,
     pub kind: String,
     pub is_writable: bool,
+    pub is_of_a_snapshot: bool,
 }
 
 impl Mount {
@@ -30,7 +34,8 @@ pub fn table() -> Result<Vec<Mount>> {
     let table = std::fs::read("/proc/self/mountinfo")?;
     let mounts = table.split(|&byte| byte == b'\n').filter_map(|line| {
         let fields = Vec::from_iter(line.split(|&byte| byte == b' '));
-        let [_, _, device, root, point, options, .., kind, _, shared_options] = fields[..] else {
+        let [_, _, device, root, point, options, .., kind, source, shared_options] = fields[..]
+        else {
             return None;
         };
         Some(Mount {
@@ -39,6 +44,7 @@ pub fn table() -> Result<Vec<Mount>> {
             point: unescape(point).into(),
             kind: String::from_utf8_lossy(kind).into(),
             is_writable: options.starts_with(b"rw") && shared_options.starts_with(b"rw"),
+            is_of_a_snapshot: source.starts_with(SNAPSHOTS_SOURCE.as_bytes()),
         })
     });
     Ok(mounts.collect())

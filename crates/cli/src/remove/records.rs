@@ -113,6 +113,10 @@ impl Records {
                 Some(Errno::NOSPC | Errno::DQUOT) => {
                     error.context("no room for its record; first delete a few files with rm")
                 }
+                Some(Errno::ROFS) => error.context(
+                    "a read-only mount or a gateway's can keep no record of it; use another node, \
+                     or rm -r for a published folder",
+                ),
                 _ => error,
             }
         })

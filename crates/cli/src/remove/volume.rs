@@ -51,8 +51,10 @@ impl Volume {
         })
     }
 
+    /// A snapshot has only the records of its time, so it is left out.
     pub fn all() -> Result<Vec<Self>> {
-        Ok(Self::distinct(mounts::table()?.iter().filter_map(Self::at).collect()))
+        let live = mounts::table()?.into_iter().filter(|it| !it.is_of_a_snapshot);
+        Ok(Self::distinct(live.filter_map(|it| Self::at(&it)).collect()))
     }
 
     /// One mount of each, and a writable one if there is any.

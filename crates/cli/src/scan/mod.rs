@@ -101,7 +101,8 @@ impl Arguments {
             && (!file.is_directory || self.older_than.is_none())
             && (file.has_its_uses_recorded || self.unused_for.is_none())
             && is_past(file.modified, self.older_than)
-            && is_past(file.last_used, self.unused_for)
+            // For a day after a recorded use, no open is recorded.
+            && is_past(file.last_used.saturating_add_unsigned(summary::DAY), self.unused_for)
     }
 
     /// No path starts with a slash, so none can be taken for a file of this machine's own.

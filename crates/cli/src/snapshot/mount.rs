@@ -24,6 +24,7 @@ use glockworks_runtime::block_on;
 
 use super::Named;
 use crate::config::Config;
+use crate::local::mounts::SNAPSHOTS_SOURCE;
 use crate::roles;
 
 const LOOPBACK: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
@@ -132,7 +133,7 @@ async fn serve(config: &Config, name: &str, mount_point: &Path) -> Result<()> {
         },
         mount: MountSettings {
             mount_point: mount_point.to_owned(),
-            source: format!("glockworks@{name}"),
+            source: format!("{SNAPSHOTS_SOURCE}{name}"),
             restrictions: Restrictions { read_only: true, no_exec: false, no_atime: true },
             is_restart: false,
             on_mounted: || println!(),

@@ -1,13 +1,15 @@
 //! The process group of a gateway's NFS or SMB server, for whoever must end it before failing its calls.
 //!
-//! The server's first process writes its number to a file before it runs. The gateway keeps that file
-//! locked for as long as the number can be nobody else's. Each start makes a new file.
+//! The server's first process writes its number to a file before it runs. That file is locked for as
+//! long as the number can be nobody else's. The server's processes inherit the lock, since they can
+//! outlive a gateway that is killed. Each start makes a new file.
 
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use nix::fcntl::{FcntlArg, FdFlag, fcntl};
 use nix::sys::signal::{Signal, kill, killpg};
 use nix::unistd::{Pid, getpgid};
 
@@ -21,9 +23,10 @@ impl ServerGroup {
     /// For the gateway. Nobody ends the group once this has been dropped.
     pub fn create(path: &Path) -> io::Result<Self> {
         let _left_by_a_predecessor = fs::remove_file(path);
-        let file = File::create_new(path)?;
-        file.lock()?;
-        Ok(Self { file, path: path.into() })
+        File::create_new(path)?;
+        let group = Self::open(path)?;
+        group.file.lock()?;
+        Ok(group)
     }
 
     pub fn open(path: &Path) -> io::Result<Self> {
@@ -36,7 +39,8 @@ impl ServerGroup {
 
     /// Call in the group's leader.
     pub fn enter(&self) -> io::Result<()> {
-        self.file.write_all_at(&Pid::this().as_raw().to_ne_bytes(), 0)
+        fcntl(&self.file, FcntlArg::F_SETFD(FdFlag::empty()))?;
+        fs::write(&self.path, Pid::this().as_raw().to_ne_bytes())
     }
 
     /// None of its threads gets back from a call once this has returned.
@@ -60,6 +64,13 @@ impl ServerGroup {
     }
 }
 
+impl Drop for ServerGroup {
+    /// A close would leave the lock with any process that has left the group.
+    fn drop(&mut self) {
+        let _had_no_lock = self.file.unlock();
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -74,7 +85,8 @@ mod tests {
         assert_eq!(nodes.leader(), Some(Pid::this()));
         let successors = ServerGroup::create(&path).unwrap();
         successors.enter().unwrap();
-        gateways.file.unlock().unwrap();
+        let _inherited = gateways.file.try_clone().unwrap();
+        drop(gateways);
         assert_eq!(nodes.leader(), None);
         fs::remove_file(path).unwrap();
     }
