@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use glockworks_disk::Disk;
 
-use crate::{Blocks, Damage, Geometry, Place, VolumeError};
+use crate::{Blocks, Damage, Geometry, Place, Tree, VolumeError};
 
 pub struct InPlace<'a> {
     disk: &'a dyn Disk,
@@ -41,6 +41,19 @@ impl Blocks for InPlace<'_> {
 impl<'a> InPlace<'a> {
     pub fn new(disk: &'a dyn Disk, geometry: &'a Geometry) -> Self {
         Self { disk, geometry, blocks: BTreeMap::new() }
+    }
+
+    /// Starts from a slot's `sector`, which is the root of the tree that it also returns.
+    pub(crate) fn of_slot(
+        disk: &'a dyn Disk,
+        geometry: &'a Geometry,
+        slot: u32,
+        sector: Bytes,
+    ) -> Result<(Tree, Self), VolumeError> {
+        let (tree, mut blocks) =
+            (geometry.tree(geometry.slot_inode(slot)), Self::new(disk, geometry));
+        blocks.add(tree.root(), sector)?;
+        Ok((tree, blocks))
     }
 
     /// For a block that has been read already.

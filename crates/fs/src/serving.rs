@@ -12,6 +12,7 @@ use crate::hot::{Answer, Reply, Work};
 use crate::interface::Error;
 use crate::peers::allowances::{hear_of_table, report_counts, serve_draw};
 use crate::peers::messages::Message;
+use crate::peers::orphans::own_orphans;
 use crate::setback::Setback;
 
 fn encode(answer: &impl Serialize) -> Bytes {
@@ -124,6 +125,9 @@ pub(crate) fn start_serving(reaper: &Rc<Reaper>) {
                 (Some(reaper), Ok(Message::CallInPromises(budget))) => {
                     reaper.hosts.call_in_promises(Some(budget)).await;
                     return Bytes::new();
+                }
+                (Some(reaper), Ok(Message::Orphans { from })) => {
+                    return encode(&Box::pin(own_orphans(&reaper.peers, from)).await.ok());
                 }
                 (Some(reaper), Ok(Message::Unwalked(top, inode))) => {
                     reaper.peers.unwalked.add(top, inode);

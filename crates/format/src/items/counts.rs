@@ -155,8 +155,6 @@ pub async fn read_in_place(
     slot: u32,
     sector: Bytes,
 ) -> Result<Counts, VolumeError> {
-    let (tree, mut blocks) =
-        (geometry.tree(geometry.slot_inode(slot)), InPlace::new(disk, geometry));
-    blocks.add(tree.root(), sector)?;
+    let (tree, mut blocks) = InPlace::of_slot(disk, geometry, slot, sector)?;
     blocks.run(|at| list(at, tree, Account(0))).await
 }

@@ -1,8 +1,11 @@
 //! The two lists of inodes in a slot inode. An item's key is an inode's id, and it has no value.
 
+use bytes::Bytes;
+use glockworks_disk::Disk;
+
 use super::ItemKind;
 use crate::block::{Check, require};
-use crate::{Blocks, BlocksMut, Geometry, Tree};
+use crate::{Blocks, BlocksMut, Geometry, InPlace, Tree, VolumeError};
 
 /// Inodes to look at, and to free if their true link count is zero. One may well turn out to be
 /// alive, or freed already.
@@ -32,6 +35,18 @@ impl InodeList {
         inode: u64,
     ) -> Result<bool, B::Error> {
         slot.remove(blocks, self.0.key(inode))
+    }
+
+    /// As [`crate::counts::read_in_place`].
+    pub async fn read_in_place(
+        self,
+        disk: &dyn Disk,
+        geometry: &Geometry,
+        slot: u32,
+        sector: Bytes,
+    ) -> Result<Vec<u64>, VolumeError> {
+        let (tree, mut blocks) = InPlace::of_slot(disk, geometry, slot, sector)?;
+        blocks.run(|at| self.list(at, tree, 0, usize::MAX)).await
     }
 
     /// Up to `limit` ids, from `from` upward.

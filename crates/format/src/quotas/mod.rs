@@ -99,6 +99,13 @@ impl Table {
         std::iter::successors(Some(from), next).take(self.quotas.len() + 2)
     }
 
+    /// The tree that a file belongs to if it is `tagged` with one, and is found `under` another.
+    /// It leaves a tree with a quota only for one within that, so no limit ever loses it.
+    pub fn tree_of_file(&self, tagged: Option<Account>, under: Option<Account>) -> Option<Account> {
+        let is_around = |tree| under.is_some_and(|it| self.outward(it).any(|outer| outer == tree));
+        tagged.filter(|&tree| self.quotas.contains_key(&tree) && !is_around(tree)).or(under)
+    }
+
     /// What `counts` have for an account, and for all the trees within it.
     pub fn total(&self, counts: &[(Account, Amount)], of: Account) -> Amount {
         let inside = counts.iter().filter(|it| self.outward(it.0).any(|outer| outer == of));

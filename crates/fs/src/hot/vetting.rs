@@ -93,7 +93,9 @@ impl Message<Work> {
             Self::ReadChunk(inode, bytes) => is_inode(*inode, geometry) && is_within_a_chunk(bytes),
             Self::Deputise(..) | Self::Reserve(..) => true,
             Self::Quotas(table) => table.fits(geometry),
-            Self::Draw(_) | Self::Recount(_) | Self::CallInPromises(_) => true,
+            Self::Draw(_) | Self::Recount(_) | Self::CallInPromises(_) | Self::Orphans { .. } => {
+                true
+            }
             Self::Grown(growth) => growth.is_well_formed(),
             Self::Moving { from, to } => {
                 [from.0, to.directory, to.parent].iter().all(|&it| is_inode(it, geometry))

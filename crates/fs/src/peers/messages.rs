@@ -85,6 +85,10 @@ pub(crate) enum Message<W> {
     TakenBack(InodeId),
     /// For a node that has promised pages room under this budget. Its answer is empty. From level 17.
     CallInPromises(Budget),
+    /// From a quota's walker. The answer is the next of the node's [orphans](super::orphans). From level 17.
+    Orphans {
+        from: u64,
+    },
 }
 
 impl<W: Serialize> Message<W> {

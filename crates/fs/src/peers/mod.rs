@@ -4,6 +4,7 @@ pub(crate) mod allowances;
 mod closes;
 mod directories;
 pub(crate) mod messages;
+pub(crate) mod orphans;
 mod owners;
 pub(crate) mod shared_cache;
 mod unwalked;

@@ -115,6 +115,9 @@ pub(crate) fn move_to_tree(
     inode: InodeId,
     to: Option<Account>,
 ) -> Step<()> {
+    if change.inode(inode)?.quota_tree() == to {
+        return Ok(());
+    }
     change.may_leave_a_tree = true;
     change.inode_mut(inode)?.set_quota_tree(to);
     if change.inode(inode)?.file_type() == Some(FileType::Regular) {

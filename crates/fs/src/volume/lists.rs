@@ -22,6 +22,7 @@ pub(crate) fn store(
     }
     match value {
         Some(value) => {
+            change.answer_to_quotas(inode);
             extended_attributes::set(change, tree, kind.name(), &value)?.or(Err(Error::NoSpace))?;
         }
         None => _ = extended_attributes::remove(change, tree, kind.name())?,

@@ -1,7 +1,8 @@
 //! How far the reaper has got, for those who leave it litter or wait for room.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use glockworks_runtime::timeout;
@@ -26,6 +27,8 @@ pub(crate) struct Reaping {
     /// Orphans that some task is dealing with.
     pub(crate) under_way: RefCell<BTreeSet<InodeId>>,
     pub(crate) orphan_ended: Signal,
+    /// Where this slot's orphans last were, for a quota that is set while they are still open.
+    pub(crate) last_directories: RefCell<BTreeMap<InodeId, InodeId>>,
     pub(crate) discards: Queue,
     /// The group whose free space is being discarded.
     pub(crate) sweeping: Cell<Option<u32>>,
@@ -52,6 +55,12 @@ impl Reaping {
 
     pub(crate) fn freed(&self) -> u64 {
         self.freed.get()
+    }
+
+    /// `listed` are all of this slot's orphans in that range.
+    pub(crate) fn forget_former_orphans(&self, among: RangeInclusive<InodeId>, listed: &[u64]) {
+        let mut directories = self.last_directories.borrow_mut();
+        directories.extract_if(among, |it, _| listed.binary_search(&it.0).is_err()).for_each(drop);
     }
 
     pub(crate) fn has_orphans_in_hand(&self) -> bool {

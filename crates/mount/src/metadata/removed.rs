@@ -12,6 +12,7 @@ use glockworks_machine::OwnFile;
 use glockworks_runtime::{Instant, now, sleep, spawn, timeout};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::changes::Place;
 use super::names::Follower;
 use crate::barriers::own_calls::Purpose;
 use crate::callers::replies::Reply;
@@ -29,6 +30,8 @@ pub(crate) struct Holds {
     all: RefCell<FxHashMap<InodeId, Hold>>,
     /// Their entries may have no name, and so look like none.
     found_by_handle: RefCell<FxHashSet<InodeId>>,
+    /// Names that were looked for in removed directories. Each directory here has a task that drops them.
+    vain_names: RefCell<FxHashMap<InodeId, FxHashSet<Bytes>>>,
     is_examining: Cell<bool>,
     can_prune: OnceCell<bool>,
 }
@@ -103,6 +106,35 @@ impl Follower {
             }
         }
         true
+    }
+
+    /// Call as a lookup is answered. In a removed directory it leaves an entry, whatever the answer,
+    /// which would hold the directory for as long as the kernel has memory to spare.
+    pub(crate) fn drop_entry_if_removed(&self, (directory, name): Place) {
+        let tree = self.names.tree.borrow();
+        if !tree.has(directory) || tree.is_alive(directory) {
+            return;
+        }
+        let mut all = self.holds.vain_names.borrow_mut();
+        if !all.contains_key(&directory) {
+            spawn(self.clone().drop_vain_names(directory));
+        }
+        all.entry(directory).or_default().insert(Bytes::copy_from_slice(name));
+    }
+
+    async fn drop_vain_names(self, directory: InodeId) {
+        let (all, node) = (&self.holds.vain_names, self.gateway.node_of(directory));
+        let take = || all.borrow_mut().get_mut(&directory).map(std::mem::take);
+        while let Some(names) = take().filter(|it| !it.is_empty()) {
+            // Each waits for the kernel's lock on the directory, and so for the lookup's end.
+            let drop_all = self.gateway.machine.start(async move |worker| {
+                for name in names {
+                    let _not_cached = worker.invalidate_name(node, &name, 0).await;
+                }
+            });
+            drop_all.await;
+        }
+        all.borrow_mut().remove(&directory);
     }
 
     pub(crate) fn note_found_by_handle(&self, file: InodeId) {

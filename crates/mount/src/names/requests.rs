@@ -59,6 +59,7 @@ impl<F: Operations> Names<F> {
     pub(crate) async fn look_up_with_care(&self, call: &mut Call, since: Stamp) -> Outcome {
         let name = call.request.clone().take_name()?;
         let outcome = self.look_up(call, since).await;
+        self.metadata.follower.drop_entry_if_removed((call.inode, &name));
         if outcome.is_err() {
             if self.paths.is_own(call) {
                 return Err(LEAVES_THE_ENTRY.into());

@@ -166,6 +166,86 @@ fn a_users_quota_covers_old_files_anywhere_and_follows_their_owner() {
     });
 }
 
+#[test]
+fn a_file_with_names_in_two_trees_stays_under_the_limits_that_it_has() {
+    tell(ROOMY, async |_, [a, b, c]| {
+        let shows = a.folder(a.root, "shows").await;
+        let (show, library) = (a.folder(shows, "show").await, a.folder(shows, "library").await);
+        let file = b.create(show, "file").await;
+        b.does(Call::Link(file, Name::new(library, "file"))).await;
+        a.mount.change_quota(show, Subject::Tree, blocks(8)).await;
+        for (top, change) in [
+            (library, COUNT_ONLY),
+            (shows, COUNT_ONLY),
+            (a.root, COUNT_ONLY),
+            (library, Change::Remove),
+            (shows, Change::Remove),
+            (a.root, Change::Remove),
+        ] {
+            c.mount.change_quota(top, Subject::Tree, change).await;
+            assert_eq!(a.mount.quotas(show, Subject::Tree).await[0].used.files, 2);
+        }
+        assert_eq!(b.fill_quota(file).await, 8);
+    });
+}
+
+#[test]
+fn a_deleted_file_that_is_open_counts_in_the_trees_where_it_was() {
+    tell(ROOMY, async |_, [a, b, c]| {
+        let show = a.folder(a.root, "show").await;
+        let shot = a.folder(show, "shot").await;
+        let (inside, outside) = (b.create(shot, "file").await, b.create(a.root, "file").await);
+        for directory in [shot, a.root] {
+            c.does(Call::Unlink(Name::new(directory, "file"))).await;
+        }
+        seconds(5).await;
+        a.mount.change_quota(shot, Subject::Tree, blocks(4)).await;
+        assert_eq!(b.fill_quota(inside).await, 4);
+        a.mount.change_quota(show, Subject::Tree, blocks(6)).await;
+        assert_eq!(b.fill_quota(inside).await, 0);
+        a.mount.change_quota(shot, Subject::Tree, Change::Remove).await;
+        assert_eq!(b.fill_quota(inside).await, 2);
+        a.mount.change_quota(a.root, Subject::User(FIRST_OWNERSHIP.user), blocks(9)).await;
+        assert_eq!(b.fill_quota(outside).await, 3);
+    });
+}
+
+/// A file that is open on the second node, and whose name the third took before it died.
+async fn orphan_of_the_dead(simulation: &Rc<Simulation>, [a, b, c]: &[Node; 3]) -> [InodeId; 2] {
+    let show = a.folder(a.root, "show").await;
+    let file = b.create(show, "file").await;
+    c.does(Call::Unlink(Name::new(show, "file"))).await;
+    seconds(10).await;
+    simulation.farm.alibis.suspect(c.host);
+    simulation.farm.kill(c.host);
+    seconds(30).await;
+    [show, file]
+}
+
+#[test]
+fn a_users_quota_covers_the_orphans_of_a_vacant_slot() {
+    tell(ROOMY, async |simulation, nodes| {
+        let ([_, file], [a, b, c]) = (orphan_of_the_dead(simulation, &nodes).await, &nodes);
+        a.mount.change_quota(a.root, Subject::User(FIRST_OWNERSHIP.user), blocks(9)).await;
+        assert_eq!(b.append(file, bytes(1, 4 * BLOCK)).await.map(drop), Ok(()));
+        assert_eq!(a.mount.quotas(a.root, Subject::Tree).await[0].used.blocks, 4);
+        assert_eq!(b.fill_quota(file).await, 5);
+        simulation.farm.start(c.host);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the orphan is in no tree")]
+fn a_trees_quota_covers_the_orphans_of_a_vacant_slot() {
+    tell(ROOMY, async |simulation, nodes| {
+        let ([show, _], [a, _, c]) = (orphan_of_the_dead(simulation, &nodes).await, &nodes);
+        a.mount.change_quota(show, Subject::Tree, COUNT_ONLY).await;
+        let counted = a.mount.quotas(show, Subject::Tree).await[0].used;
+        assert_eq!(counted.files, 2, "the orphan is in no tree");
+        simulation.farm.start(c.host);
+    });
+}
+
 /// Folders that each have a folder and a few files.
 async fn populate(node: &Node, top: InodeId) -> Vec<InodeId> {
     let mut folders = Vec::new();

@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use glockworks_cluster::{Incarnation, Mode};
 use glockworks_format::counts::Account;
-use glockworks_format::quotas::Table;
+use glockworks_format::quotas::{Table, Walk};
 
 use crate::calls::Calls;
 use crate::coherence::{InodeState, LockSet};
@@ -69,19 +69,27 @@ pub(super) struct Borders {
     directories: [InodeId; 2],
     /// Only during a walk.
     trees: Option<[Option<Account>; 2]>,
+    /// The tree around the one that is being walked, if the first directory is in that.
+    around_walk: Option<Account>,
 }
 
 impl Borders {
     pub(super) async fn around(calls: &Rc<Calls>, directories: [InodeId; 2]) -> Attempt<Self> {
         let (table, mut trees) = (calls.node.space.limits.table(), None);
+        let mut around_walk = None;
         if let Some(table) = &table
-            && table.walk.is_some()
+            && let Some(walk) = table.walk
         {
             let tree_at = |it| table.tree_or_walk_at(it);
             let find = |index: usize| Box::pin(nearest_top(calls, directories[index], tree_at));
-            trees = Some([find(0).await?, find(1).await?]);
+            let [first, _] = *trees.insert([find(0).await?, find(1).await?]);
+            if first == Some(walk.tree) {
+                // The table says so only once the walker has begun.
+                let around = |it| table.tree_at(it).filter(|&it| it != walk.tree);
+                around_walk = Box::pin(nearest_top(calls, directories[0], around)).await?;
+            }
         }
-        Ok(Self { table, directories, trees })
+        Ok(Self { table, directories, trees, around_walk })
     }
 
     /// False on a volume that has never had a quota. Call under the locks.
@@ -112,10 +120,12 @@ impl Borders {
         if one == other { Ok(one) } else { Err(Error::CrossesTrees.into()) }
     }
 
-    /// Returns whether `tree` is being walked.
-    async fn tell_walker(&self, calls: &Rc<Calls>, tree: Option<Account>, inode: InodeId) -> bool {
-        let walk = self.table.as_ref().and_then(|it| it.walk).filter(|it| Some(it.tree) == tree);
-        let Some(walk) = walk else { return false };
+    fn walk_of(&self, tree: Option<Account>) -> Option<Walk> {
+        self.table.as_ref()?.walk.filter(|it| Some(it.tree) == tree)
+    }
+
+    async fn tell_walker(&self, calls: &Rc<Calls>, tree: Option<Account>, inode: InodeId) {
+        let Some(walk) = self.walk_of(tree) else { return };
         match Incarnation(walk.walker) {
             here if here == calls.node.member.incarnation() => {
                 calls.peers.unwalked.add(walk.tree, inode)
@@ -127,7 +137,6 @@ impl Borders {
                 let _heard_or_gone = calls.peers.tell_until_heard(walker, message, None).await;
             }
         }
-        true
     }
 
     pub(super) async fn admit_rename(
@@ -144,6 +153,7 @@ impl Borders {
     }
 
     /// A file that has no name yet can be given one anywhere, and is then counted there.
+    /// A link does the walker's work for its file, since the walker may just have ended.
     pub(super) async fn admit_link(
         &self,
         calls: &Rc<Calls>,
@@ -151,18 +161,24 @@ impl Borders {
         file: &InodeState,
     ) -> Attempt<()> {
         let tree = self.common_tree(calls, locks).await?;
-        if self.tell_walker(calls, tree, file.id).await {
-            return Ok(());
-        }
+        let is_walked = self.walk_of(tree).is_some();
+        let is_leaving = is_walked && self.known(tree) != tree;
+        let new_tree = if is_leaving { self.around_walk } else { tree };
+        // Until the walker comes, a file in its tree looks like one from just outside.
+        let may_be_inside = |tag: Option<Account>| {
+            self.known(tag) == tree
+                || is_walked && (tag == tree || self.known(tag) == self.around_walk)
+        };
         calls
             .node
             .transact(|change| match require_sure(change, file.id)? {
-                stored if self.known(stored.quota_tree()) == tree && stored.links != 0 => Ok(()),
-                stored if stored.links != 0 => Err(Error::CrossesTrees.into()),
-                _ => {
+                stored if stored.links == 0 => {
                     change.answer_to_quotas(file.id);
-                    move_to_tree(change, file.id, tree)
+                    move_to_tree(change, file.id, new_tree)
                 }
+                stored if !may_be_inside(stored.quota_tree()) => Err(Error::CrossesTrees.into()),
+                _ if is_walked => move_to_tree(change, file.id, new_tree),
+                _ => Ok(()),
             })
             .await
     }

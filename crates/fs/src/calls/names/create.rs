@@ -172,17 +172,18 @@ impl Names {
         if FileType::of_mode(new.mode) != Some(FileType::Regular) {
             return Err(Error::Invalid.into());
         }
-        let directory = self.locks.lock(parent, Mode::Shared).await?;
-        let new = judge(self, caller, &directory, new).await??;
-        let above = self.calls.seen_under_lock(&directory).await?;
-        drop(directory);
         let inode = self.node.next_inode().await?;
         let held = self.locks.lock_exactly(inode, Mode::Exclusive).await?;
+        // Kept until the file is listed, or a quota's walker could pass both the directory and the list.
+        let directory = self.locks.lock(parent, Mode::Shared).await?;
         held.only_here.set(true);
+        let new = judge(self, caller, &directory, new).await?;
+        let new = new.inspect_err(|_| self.node.return_unused_inode(inode))?;
+        let above = self.calls.seen_under_lock(&directory).await?;
         let made = self.node.transact(|change| {
             make_inode(change, inode, &new, &above)?;
             change.inode_mut(inode)?.set_flag(Inode::NEVER_NAMED, true);
-            links::list_as_orphan(change, inode)?;
+            links::list_as_orphan(change, inode, parent)?;
             Ok(attributes_of(&change.inode(inode)?))
         });
         let attributes = made.await.inspect_err(|setback| {

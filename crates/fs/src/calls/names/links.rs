@@ -21,7 +21,12 @@ use crate::volume::entries::{self, Child};
 use crate::volume::{Owner, Step, Transaction, View};
 
 /// Has the reaper look at the inode, here or after a crash.
-pub(super) fn list_as_orphan(change: &mut Transaction, inode: InodeId) -> Step<()> {
+pub(super) fn list_as_orphan(
+    change: &mut Transaction,
+    inode: InodeId,
+    parent: InodeId,
+) -> Step<()> {
+    change.space.reaper.last_directories.borrow_mut().insert(inode, parent);
     change.space.note_litter();
     ORPHANS.add(change, change.slot_tree(), inode.0)
 }
@@ -35,12 +40,12 @@ pub(super) fn note_name(change: &mut Transaction, inode: InodeId) -> Step<()> {
     Ok(())
 }
 
-fn orphan_if_nameless(change: &mut Transaction, inode: InodeId) -> Step<()> {
+fn orphan_if_nameless(change: &mut Transaction, inode: InodeId, parent: InodeId) -> Step<()> {
     let stored = change.inode_mut(inode)?;
     // A directory's link to itself does not keep it alive.
     if stored.links.get() <= u32::from(is_directory(stored)) {
         stored.links.set(0);
-        list_as_orphan(change, inode)?;
+        list_as_orphan(change, inode, parent)?;
     }
     Ok(())
 }
@@ -59,9 +64,9 @@ fn count_one_less(change: &mut Transaction, inode: InodeId) -> Step<()> {
 }
 
 /// For a name that this same transaction takes away.
-pub(super) fn drop_link(change: &mut Transaction, inode: InodeId) -> Step<()> {
+pub(super) fn drop_link(change: &mut Transaction, inode: InodeId, parent: InodeId) -> Step<()> {
     count_one_less(change, inode)?;
-    orphan_if_nameless(change, inode)
+    orphan_if_nameless(change, inode, parent)
 }
 
 /// For a name that is not in the inode's count.
@@ -72,7 +77,7 @@ pub(super) fn add_unsure(
 ) -> Step<()> {
     unsure_links::add(change, change.tree(inode), parent.0, name)?;
     change.inode_mut(inode)?.set_flag(Inode::UNSURE, true);
-    list_as_orphan(change, inode)
+    list_as_orphan(change, inode, parent)
 }
 
 /// For a name that is in the inode's count, and that a host is about to take away.
@@ -87,7 +92,12 @@ pub(super) fn make_unsure(
     add_unsure(change, inode, name)
 }
 
-fn make_sure(change: &mut Transaction, inode: InodeId, is_named: bool) -> Step<()> {
+fn make_sure(
+    change: &mut Transaction,
+    inode: InodeId,
+    parent: InodeId,
+    is_named: bool,
+) -> Step<()> {
     change.may_use_reserve = true;
     // There is never a second, because every change to a name starts from a sure inode.
     unsure_links::remove(change, change.tree(inode), 0)?;
@@ -98,7 +108,7 @@ fn make_sure(change: &mut Transaction, inode: InodeId, is_named: bool) -> Step<(
         note_name(change, inode)?;
     }
     ORPHANS.remove(change, change.slot_tree(), inode.0)?;
-    orphan_if_nameless(change, inode)
+    orphan_if_nameless(change, inode, parent)
 }
 
 impl Names {
@@ -120,7 +130,9 @@ impl Names {
             // It may have been done, or may yet be.
             Err(_) => return outcome,
         };
-        self.node.transact(|change| make_sure(change, child, done == names_child)).await?;
+        self.node
+            .transact(|change| make_sure(change, child, parent.id, done == names_child))
+            .await?;
         outcome
     }
 
@@ -155,7 +167,7 @@ impl Names {
             if unsure_link(change)?.as_ref() != Some(&link) {
                 return Err(Setback::Changed.into());
             }
-            make_sure(change, inode, found.is_some_and(|found| found.inode == inode))
+            make_sure(change, inode, parent, found.is_some_and(|found| found.inode == inode))
         };
         let with_parent = self.transact_on(&locks, |change| {
             let found = entries::find(change, parent, &link.name)?;

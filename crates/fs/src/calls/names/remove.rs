@@ -97,7 +97,7 @@ impl Names {
             let _changing = self.changing_names(&locks, [child.inode]);
             let change = NameChange::new(child, Some(name), None);
             let wanted = Wanted { change, replaced: None, is_confirmed, must_last: false };
-            let unlink = |at: &mut Transaction| links::drop_link(at, child.inode);
+            let unlink = |at: &mut Transaction| links::drop_link(at, child.inode, parent);
             let claimed = self.hosts.claims.senders.change(&self.hosts, directory, wanted, unlink);
             if let Claimed::Done(()) = Box::pin(claimed).await? {
                 self.calls.commit_for(caller).await?;
@@ -126,7 +126,7 @@ impl Names {
             }
         }
         self.transact_on(&locks, |change| {
-            links::drop_link(change, child.inode)?;
+            links::drop_link(change, child.inode, parent)?;
             entries::set(change, parent, name, None)
         })
         .await?;

@@ -2,6 +2,7 @@
 //!
 //! A directory is moved before it is listed, so whatever is made in it later inherits the new tree.
 //! `names::borders` sees to what is renamed meanwhile. If the walker goes, the treasurer starts again.
+//! What has no name comes last, so that nothing slips past by losing its name meanwhile.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -9,6 +10,7 @@ use std::collections::BTreeSet;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use glockworks_cluster::{Incarnation, Mode};
+use glockworks_format::Inode;
 use glockworks_format::counts::Account;
 use glockworks_format::quotas::{Table, Walk};
 use glockworks_runtime::sleep;
@@ -19,6 +21,7 @@ use crate::calls::names::borders::nearest_top;
 use crate::hot::{Work, answer};
 use crate::interface::{Error, InodeId, Result};
 use crate::peers::allowances::{announce_table, treasurer};
+use crate::peers::orphans::{Orphan, all_orphans};
 use crate::setback::Attempt;
 use crate::volume::attributes::is_directory;
 use crate::volume::charges::move_to_tree;
@@ -64,8 +67,8 @@ impl Walker<'_> {
         }
     }
 
-    /// Returns whether it is a directory.
-    async fn take_in(&self, inode: InodeId) -> Result<bool> {
+    /// Moves the inode if it `is_inside`. Returns whether it is a directory.
+    async fn take_in_if(&self, inode: InodeId, is_inside: impl Fn(&Inode) -> bool) -> Result<bool> {
         let (quotas, _turn) = (self.quotas, self.turns.acquire().await);
         let attempt = async || {
             let _held = quotas.locks.lock_exactly(inode, Mode::Exclusive).await?;
@@ -73,14 +76,46 @@ impl Walker<'_> {
                 .node
                 .transact(|change| {
                     let stored = change.inode(inode)?;
-                    if stored.quota_tree() != self.new_tree {
-                        move_to_tree(change, inode, self.new_tree)?;
+                    if is_inside(&stored) {
+                        let tree = match is_directory(&stored) && stored.links != 0 {
+                            true => self.new_tree,
+                            false => self.table.tree_of_file(stored.quota_tree(), self.new_tree),
+                        };
+                        move_to_tree(change, inode, tree)?;
                     }
                     Ok(is_directory(&stored))
                 })
                 .await
         };
         Ok(unless_gone(quotas.persist(attempt).await)? == Some(true))
+    }
+
+    async fn take_in(&self, inode: InodeId) -> Result<bool> {
+        self.take_in_if(inode, |_| true).await
+    }
+
+    async fn take_in_orphans(&self) -> Result<()> {
+        let orphans = self.quotas.persist(async || all_orphans(&self.quotas.peers).await).await?;
+        let take_in = |orphan| self.take_in_orphan(orphan);
+        stream::iter(orphans).map(Ok).try_for_each_concurrent(INODES_AT_ONCE, take_in).await
+    }
+
+    async fn take_in_orphan(&self, Orphan { inode, last_directory }: Orphan) -> Result<()> {
+        let (quotas, walked) = (self.quotas, Some(self.walk.tree));
+        let was_inside = match last_directory {
+            _ if self.walk.tree == Account::ROOT => true,
+            None => false,
+            Some(directory) => {
+                let tree_at = |it| self.table.tree_or_walk_at(it);
+                let find = async || nearest_top(&quotas.calls, directory, tree_at).await;
+                unless_gone(quotas.persist(find).await)? == Some(walked)
+            }
+        };
+        if was_inside || self.new_tree != walked {
+            let is_inside = |it: &Inode| it.links == 0 && was_inside || it.quota_tree() == walked;
+            self.take_in_if(inode, is_inside).await?;
+        }
+        Ok(())
     }
 
     async fn visit(&self, inode: InodeId) -> Result<()> {
@@ -148,9 +183,10 @@ impl Quotas {
         let new_tree = self.persist(async || nearest_top(&self.calls, InodeId(top), tree_at).await);
         if let Some(new_tree) = unless_gone(new_tree.await)? {
             let (seen_directories, turns) = (RefCell::default(), Semaphore::new(INODES_AT_ONCE));
-            Walker { quotas: self, table, walk: ours, new_tree, seen_directories, turns }
-                .run()
-                .await?;
+            let walker =
+                Walker { quotas: self, table, walk: ours, new_tree, seen_directories, turns };
+            walker.run().await?;
+            walker.take_in_orphans().await?;
         }
         advance(ours, None).await
     }

@@ -159,6 +159,10 @@ impl Reaper {
 
     /// Makes one round. True if there is nothing to try again.
     async fn reap(self: &Rc<Self>, slot: InodeId, orphans: &OrphanTasks) -> bool {
+        // A snapshot needs no room, and its node would keep each write in memory.
+        if self.node.settings.snapshot_time.is_some() {
+            return true;
+        }
         let mut groups = BTreeSet::new();
         let mut done = is_done(self.reap_orphans(slot, orphans).await);
         done &= is_done(self.clear_pending_inodes(slot, &mut groups).await);

@@ -50,6 +50,13 @@ impl Reaper {
         loop {
             let listed =
                 self.node.inspect(View::Current, |at| ORPHANS.list(at, tree, from, BATCH)).await?;
+            if slot == self.node.space.slot_inode {
+                let last = listed.get(BATCH - 1).copied().unwrap_or(u64::MAX);
+                self.node
+                    .space
+                    .reaper
+                    .forget_former_orphans(InodeId(from)..=InodeId(last), &listed);
+            }
             // Each task has a share in it.
             let batch = Rc::new(());
             for inode in listed.iter().copied().map(InodeId) {

@@ -24,7 +24,7 @@ use tokio::sync::Mutex;
 
 use self::book::{Book, Verdict};
 use self::recount::{AtRest, PROMISED, Recent, gather_counts};
-pub(crate) use self::recount::{Recount, exact_counts, recent_counts, report_counts};
+pub(crate) use self::recount::{Recount, exact_counts, read_slots, recent_counts, report_counts};
 use super::Peers;
 use super::messages::Message;
 use crate::interface::Error;
@@ -83,7 +83,7 @@ pub(crate) fn treasurer(view: &View) -> Option<Incarnation> {
 }
 
 /// The live nodes, oldest first, with their slots.
-fn mounts(view: &View) -> impl Iterator<Item = (Incarnation, u32)> {
+pub(super) fn mounts(view: &View) -> impl Iterator<Item = (Incarnation, u32)> {
     view.live().filter_map(|(id, entry)| Some((id, entry.slot.filter(|_| entry.has_mount)?)))
 }
 

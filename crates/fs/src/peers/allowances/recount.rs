@@ -53,7 +53,7 @@ pub(crate) async fn recent_counts(peers: &Rc<Peers>) -> Attempt<Counts> {
         Some((read_at, totals)) if read_at.elapsed() < FRESH_FOR => totals.clone(),
         _ => {
             let (read_at, mut totals) = (now(), Totals::default());
-            totals.add(read_slots(peers, |_| true).await?.into_values().flatten());
+            totals.add(read_counts(peers, |_| true).await?.into_values().flatten());
             recent.insert((read_at, totals)).1.clone()
         }
     };
@@ -127,17 +127,28 @@ async fn add_slots_at_rest(
     let has_all = view.members.values().filter_map(|it| it.slot).all(|it| told.contains_key(&it));
     let mut at_rest = peers.treasury.at_rest.lock().await;
     if !has_all || at_rest.epoch != Some(view.epoch) {
-        let slots = read_slots(peers, |slot| !told.contains_key(&slot)).await?;
+        let slots = read_counts(peers, |slot| !told.contains_key(&slot)).await?;
         *at_rest = AtRest { epoch: Some(view.epoch), slots };
     }
     Ok(at_rest.slots.clone().into_iter().chain(told).collect())
 }
 
-async fn read_slots(
+async fn read_counts(
     peers: &Peers,
     is_wanted: impl Fn(u32) -> bool,
 ) -> Attempt<BTreeMap<u32, Counts>> {
-    let (disk, mut found) = (peers.node.member.disk(), BTreeMap::new());
+    let (disk, geometry) = (peers.node.member.disk(), &peers.node.geometry);
+    let read = async |slot, sector| counts::read_in_place(&*disk, geometry, slot, sector).await;
+    read_slots(peers, is_wanted, read).await
+}
+
+/// What `read` finds in each slot's tree, as the disk has it.
+pub(crate) async fn read_slots<T>(
+    peers: &Peers,
+    is_wanted: impl Fn(u32) -> bool,
+    read: impl AsyncFn(u32, Bytes) -> Result<T, VolumeError>,
+) -> Attempt<BTreeMap<u32, T>> {
+    let mut found = BTreeMap::new();
     for reads in 1.. {
         let mut sectors = Vec::new();
         peers
@@ -148,9 +159,7 @@ async fn read_slots(
                 }
             })
             .await?;
-        let read = sectors
-            .iter()
-            .map(|it| counts::read_in_place(&*disk, &peers.node.geometry, it.0, it.1.clone()));
+        let read = sectors.iter().map(|it| read(it.0, it.1.clone()));
         let mut torn = Vec::new();
         for (&(slot, _), counts) in sectors.iter().zip(join_all(read).await) {
             match counts {

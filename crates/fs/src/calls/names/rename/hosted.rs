@@ -117,7 +117,9 @@ impl Names {
         let is_a_move = from.0 != to.0;
         if !is_a_move {
             let inodes_half = |change: &mut Transaction| {
-                replaced.map(|replaced| links::drop_link(change, replaced.inode)).transpose()?;
+                replaced
+                    .map(|replaced| links::drop_link(change, replaced.inode, to.0))
+                    .transpose()?;
                 note_moved(change, child, to.0)
             };
             let change = NameChange::new(child, Some(from.1), Some(to.1));

@@ -78,7 +78,7 @@ impl Rename<'_> {
         let exchanged = other.filter(|_| self.mode == RenameMode::Exchange);
         match (exchanged, other) {
             (Some(exchanged), _) => note_moved(change, exchanged, from.0)?,
-            (None, Some(replaced)) => links::drop_link(change, replaced.inode)?,
+            (None, Some(replaced)) => links::drop_link(change, replaced.inode, to.0)?,
             (None, None) => {}
         }
         note_moved(change, child, to.0)?;
