@@ -195,11 +195,13 @@ fn a_deleted_file_that_is_open_counts_in_the_trees_where_it_was() {
         let show = a.folder(a.root, "show").await;
         let shot = a.folder(show, "shot").await;
         let (inside, outside) = (b.create(shot, "file").await, b.create(a.root, "file").await);
-        for directory in [shot, a.root] {
+        for (directory, file) in [(shot, inside), (a.root, outside)] {
+            b.does(Call::Open(file)).await;
             c.does(Call::Unlink(Name::new(directory, "file"))).await;
         }
         seconds(5).await;
         a.mount.change_quota(shot, Subject::Tree, blocks(4)).await;
+        assert_eq!(a.mount.quotas(shot, Subject::Tree).await[0].used.files, 2);
         assert_eq!(b.fill_quota(inside).await, 4);
         a.mount.change_quota(show, Subject::Tree, blocks(6)).await;
         assert_eq!(b.fill_quota(inside).await, 0);
@@ -214,6 +216,7 @@ fn a_deleted_file_that_is_open_counts_in_the_trees_where_it_was() {
 async fn orphan_of_the_dead(simulation: &Rc<Simulation>, [a, b, c]: &[Node; 3]) -> [InodeId; 2] {
     let show = a.folder(a.root, "show").await;
     let file = b.create(show, "file").await;
+    b.does(Call::Open(file)).await;
     c.does(Call::Unlink(Name::new(show, "file"))).await;
     seconds(10).await;
     simulation.farm.alibis.suspect(c.host);
@@ -227,9 +230,8 @@ fn a_users_quota_covers_the_orphans_of_a_vacant_slot() {
     tell(ROOMY, async |simulation, nodes| {
         let ([_, file], [a, b, c]) = (orphan_of_the_dead(simulation, &nodes).await, &nodes);
         a.mount.change_quota(a.root, Subject::User(FIRST_OWNERSHIP.user), blocks(9)).await;
-        assert_eq!(b.append(file, bytes(1, 4 * BLOCK)).await.map(drop), Ok(()));
-        assert_eq!(a.mount.quotas(a.root, Subject::Tree).await[0].used.blocks, 4);
-        assert_eq!(b.fill_quota(file).await, 5);
+        assert_eq!(a.mount.quotas(a.root, Subject::Tree).await[0].used.files, 3);
+        assert_eq!(b.fill_quota(file).await, 9);
         simulation.farm.start(c.host);
     });
 }
