@@ -70,6 +70,7 @@ impl Walker<'_> {
     /// Moves the inode if it `is_inside`. Returns whether it is a directory.
     async fn take_in_if(&self, inode: InodeId, is_inside: impl Fn(&Inode) -> bool) -> Result<bool> {
         let (quotas, _turn) = (self.quotas, self.turns.acquire().await);
+        quotas.hosts.prepare_for_new_payer(inode).await;
         let attempt = async || {
             let _held = quotas.locks.lock_exactly(inode, Mode::Exclusive).await?;
             quotas
