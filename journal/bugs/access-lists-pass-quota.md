@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**Access lists take a tree past its quota**, since no quota refuses `setfacl`."
-scripts = ["access-lists-pass-quota"]
+status = "fixed"
 +++
 
 # Access lists take a tree past its quota
@@ -24,10 +21,10 @@ Promises: P370, P371. It takes plain use, at a quota's limit.
 
 `change_list` (crates/fs/src/calls/access_lists.rs) does not call `answer_to_quotas`, as `change_extended_attribute` does.
 
-## What was tried
+## The fix
 
-Nothing yet.
+`lists::store`, through which every list is written, answers to the quotas. A list that needs no new block is never refused. It costs no event.
 
 ## The test
 
-[`access-lists-pass-quota`](../../tests/bugs/wrong/access-lists-pass-quota.py) is expected to fail.
+[`access-lists-pass-quota`](../../tests/bugs/wrong/access-lists-pass-quota.py) showed it.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**A later quota takes a tree's linked files out of its count**, and they can then grow without limit. Set the outer quotas and those of users first."
-scripts = ["later-quota-takes-linked-files"]
+status = "fixed"
 +++
 
 # A later quota takes a tree's linked files out of its count
@@ -26,10 +23,13 @@ Promises: P370, P372, P373. It takes plain use.
 `Walker::take_in` (crates/fs/src/calls/quotas/walk.rs) gives the new tree's tag to every file that it meets, even one
 that has another living tree's tag. A first quota for a user walks the whole volume. `admit_link` then compares that tag with the folder's.
 
-## What was tried
+## The fix
 
-Nothing yet.
+`Table::tree_of_file` says which tree a file belongs to: it leaves a tree that has a quota only for one within that. The walker asks it for all but named directories. It costs no event.
+
+The rule does not look at the count of links. A name can go between the listing and the visit, and the file would then be taken from the tree that has its only name.
+A file has one tag, so a second tree that has a name of it does not count it, as the manual says.
 
 ## The test
 
-[`later-quota-takes-linked-files`](../../tests/bugs/wrong/later-quota-takes-linked-files.py) is expected to fail.
+[`later-quota-takes-linked-files`](../../tests/bugs/wrong/later-quota-takes-linked-files.py) showed it. The story `a_file_with_names_in_two_trees_stays_under_the_limits_that_it_has` makes six changes of quotas.

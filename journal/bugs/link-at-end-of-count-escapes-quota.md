@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**An `O_TMPFILE` that is named as a quota's first count ends is never counted**. Set quotas while no job publishes in the tree."
-races = ["link-at-end-of-count-escapes-quota"]
+status = "fixed"
 +++
 
 # An `O_TMPFILE` that is named as a quota's first count ends is never counted
@@ -25,10 +22,12 @@ While the table shows a walk, `Borders::admit_link` (crates/fs/src/calls/names/b
 But `Walker::run` has called `Unwalked::end` some time before the table changes, and `Unwalked::add` then drops what it is told.
 That is harmless for a file that had a name in the tree, which has been visited, but not for one that had none.
 
-## What was tried
+## The fix
 
-Nothing yet.
+A link gives its file the new tag itself, and tells the walker nothing. That saves a message.
+
+A sibling, found by reading: `O_TMPFILE` gave up its directory's lock before it made the inode with that directory's tag. It now keeps the lock, as a create does.
 
 ## The test
 
-[`link-at-end-of-count-escapes-quota`](../../tests/bugs/wrong/link-at-end-of-count-escapes-quota.py) is expected to fail.
+[`link-at-end-of-count-escapes-quota`](../../tests/bugs/wrong/link-at-end-of-count-escapes-quota.py) showed it.

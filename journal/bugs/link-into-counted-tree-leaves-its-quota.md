@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "wrong-data"
-issue = "**A file leaves its quota if it is linked into a tree that is being counted**. Make no links into a tree during its first count."
-scripts = ["link-into-counted-tree-leaves-its-quota"]
+status = "fixed"
 +++
 
 # A file leaves its quota if it is linked into a tree that is being counted
@@ -25,10 +22,12 @@ It takes plain use while a count runs, which lasts long in a large tree. The rec
 `Borders::admit_link` (crates/fs/src/calls/names/borders.rs) returns as soon as the new name's tree is being walked,
 before it compares the file's own tree. `Walker::take_in` (crates/fs/src/calls/quotas/walk.rs) then moves any file that it is told of.
 
-## What was tried
+## The fix
 
-Nothing yet.
+`admit_link` compares the file's tree during a walk too. It admits only a file with the tag that the walk gives, or the one that it replaces.
+A file from the tree just around still looks like one that the walker has yet to visit, and may be linked. It then counts towards both trees, so no limit loses it.
+A link during a walk looks at its directory's ancestors once more. Other links cost the same.
 
 ## The test
 
-[`link-into-counted-tree-leaves-its-quota`](../../tests/bugs/wrong/link-into-counted-tree-leaves-its-quota.py) is expected to fail.
+[`link-into-counted-tree-leaves-its-quota`](../../tests/bugs/wrong/link-into-counted-tree-leaves-its-quota.py) showed it.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "false-errors"
-issue = "**A folder that another node removes under a job can go on counting against its quota**, until that job's kernel drops its caches."
-scripts = ["removed-directory-counts-for-good"]
+status = "fixed"
 +++
 
 # A folder that another node removes under a job can go on counting against its quota
@@ -25,10 +22,13 @@ The job's kernel keeps the missing name as a negative entry beneath the removed 
 `Follower::discard` (crates/mount/src/metadata/removed.rs) has run before the lookup, and `Follower::is_held` only prunes, which drops no child.
 So `Locks::goes_on_lingering` (crates/fs/src/coherence/in_use.rs) keeps the open lock for as long as the kernel keeps that entry.
 
-## What was tried
+## The fix
 
-Nothing yet.
+After a lookup in a directory that is known to be removed, the node has the kernel drop that name (`Follower::drop_entry_if_removed`). One task for each such directory does it, in batches.
+It costs one notification for each such lookup, and nothing in a live directory.
+
+The tester proposed to discard the directory's entry again. By reading, that drops no child, since the kernel returns at once for an entry that it has discarded already.
 
 ## The test
 
-[`removed-directory-counts-for-good`](../../tests/bugs/answers/removed-directory-counts-for-good.py) is expected to fail.
+[`removed-directory-counts-for-good`](../../tests/bugs/answers/removed-directory-counts-for-good.py) showed it.

@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**The mount of a snapshot that was taken during a quota's first count outgrows its memory budget**. Delete such a snapshot."
-scripts = ["snapshot-mount-counts-quota-in-memory"]
+status = "fixed"
 +++
 
 # The mount of a snapshot that was taken during a quota's first count outgrows its memory budget
@@ -23,10 +20,11 @@ It takes plain use. With CONTROL=1 the snapshot is taken once the count has ende
 The snapshot's private node finds a walk whose walker is gone, and takes it over (`walk_when_due` in fs/src/calls/quotas/walk.rs). It rewrites every inode and its witness,
 and `Scratch` (disk/src/scratch.rs) keeps each write in memory for good. `Data::scrub` looks at `snapshot_time` before it writes, and the walk does not.
 
-## What was tried
+## The fix
 
-Nothing yet.
+A snapshot's node takes over no walk, and neither reaps nor sweeps. Reaping was the same bug, by reading, for a snapshot from just after a large deletion.
+Such a snapshot shows its quota as still being counted, which is what it holds. Its node still takes in the intents of its own slot, and gives an old volume this release's features. Both are bounded.
 
 ## The test
 
-[`snapshot-mount-counts-quota-in-memory`](../../tests/bugs/stuck/snapshot-mount-counts-quota-in-memory.py) is expected to fail.
+[`snapshot-mount-counts-quota-in-memory`](../../tests/bugs/stuck/snapshot-mount-counts-quota-in-memory.py) showed it. It [has changed](../changes-to-tests.md), since it waited for the snapshot's count to end.
