@@ -209,6 +209,9 @@ fn a_deleted_file_that_is_open_counts_in_the_trees_where_it_was() {
         assert_eq!(b.fill_quota(inside).await, 2);
         a.mount.change_quota(a.root, Subject::User(FIRST_OWNERSHIP.user), blocks(9)).await;
         assert_eq!(b.fill_quota(outside).await, 3);
+        for file in [inside, outside] {
+            b.does(Call::Close(file)).await;
+        }
     });
 }
 
@@ -232,6 +235,7 @@ fn a_users_quota_covers_the_orphans_of_a_vacant_slot() {
         a.mount.change_quota(a.root, Subject::User(FIRST_OWNERSHIP.user), blocks(9)).await;
         assert_eq!(a.mount.quotas(a.root, Subject::Tree).await[0].used.files, 3);
         assert_eq!(b.fill_quota(file).await, 9);
+        b.does(Call::Close(file)).await;
         simulation.farm.start(c.host);
     });
 }
@@ -240,10 +244,11 @@ fn a_users_quota_covers_the_orphans_of_a_vacant_slot() {
 #[should_panic(expected = "the orphan is in no tree")]
 fn a_trees_quota_covers_the_orphans_of_a_vacant_slot() {
     tell(ROOMY, async |simulation, nodes| {
-        let ([show, _], [a, _, c]) = (orphan_of_the_dead(simulation, &nodes).await, &nodes);
+        let ([show, file], [a, b, c]) = (orphan_of_the_dead(simulation, &nodes).await, &nodes);
         a.mount.change_quota(show, Subject::Tree, COUNT_ONLY).await;
         let counted = a.mount.quotas(show, Subject::Tree).await[0].used;
         assert_eq!(counted.files, 2, "the orphan is in no tree");
+        b.does(Call::Close(file)).await;
         simulation.farm.start(c.host);
     });
 }

@@ -92,6 +92,10 @@ impl Borders {
         Ok(Self { table, directories, trees, around_walk })
     }
 
+    pub(super) fn is_during_a_walk(&self) -> bool {
+        self.trees.is_some()
+    }
+
     /// False on a volume that has never had a quota. Call under the locks.
     pub(super) fn may_matter(calls: &Calls) -> bool {
         calls.node.space.limits.table().is_some()

@@ -272,6 +272,9 @@ impl Names {
     ) -> Attempt<Entry> {
         check_name(name)?;
         let borders = Borders::around(&self.calls, [parent; 2]).await?;
+        if borders.is_during_a_walk() {
+            Box::pin(self.hosts.prepare_for_new_payer(inode)).await;
+        }
         let _gate = self.pass_gate(parent).await?;
         let mut locks = LockSet::default();
         self.locks
