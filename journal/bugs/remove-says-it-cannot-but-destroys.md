@@ -24,4 +24,4 @@ Nothing in a task.
 
 `remove-says-it-cannot-but-destroys`.
 
-A second model read the fix and ran its script, and found nothing. It made no attack of its own.
+A second model attacked the fix with 12 kills and fencings in the middle of 30 removals. No tree went that it had said it could not remove.

@@ -26,4 +26,4 @@ Nothing in a task.
 
 `resumed-removal-sheds-barring-group`.
 
-A second model read the fix and ran its script, and found nothing. It made no attack of its own.
+A second model attacked the fix with a group that the mode alone bars, and the files stayed.
