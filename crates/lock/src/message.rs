@@ -188,6 +188,7 @@ pub enum IfBusy {
     RefuseAndNudge,
     RefuseAndAskToShare,
     QueueUntilItMoves,
+    RefuseUnlessNext,
 }
 
 impl IfBusy {
