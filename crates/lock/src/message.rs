@@ -188,7 +188,6 @@ pub enum IfBusy {
     RefuseAndNudge,
     RefuseAndAskToShare,
     QueueUntilItMoves,
-    RefuseUnlessNext,
 }
 
 impl IfBusy {

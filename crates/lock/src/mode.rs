@@ -79,9 +79,6 @@ pub enum Wait {
     TryAndNudge,
     /// As `Try`, and a writer that has long left the lock unused is asked to keep it only shared.
     TryAndAskToShare,
-    /// As `Try`, and it also fails unless this node has the lock with the index before. So of a run
-    /// that is asked for in order, nothing is granted past the first refusal.
-    TryIfNext,
 }
 
 /// Whether `Deferred` will do in place of the mode asked for.

@@ -13,12 +13,6 @@ impl Table {
             self.heat.forget(lock);
         }
         if scope.granting {
-            let before = LockId { index: lock.index.wrapping_sub(1), ..lock };
-            if waiter.ask.if_busy == IfBusy::RefuseUnlessNext
-                && !self.held.get(&before).is_some_and(|it| it.contains(waiter.member))
-            {
-                return self.refuse(lock, &waiter, scope);
-            }
             self.note_invitation(lock, &waiter, scope);
             let queue = self.queues.get(&lock);
             let mode = self.mode_for(lock, &waiter, scope);
@@ -194,7 +188,6 @@ impl Table {
             IfBusy::RefuseAndNudge => Some(ToGlock::Nudge),
             IfBusy::RefuseAndAskToShare => is_exclusive.then_some(ToGlock::Share),
             IfBusy::Queue | IfBusy::QueueUntilItMoves | IfBusy::Refuse => None,
-            IfBusy::RefuseUnlessNext => None,
         };
         if let Some(plea) = plea {
             others.for_each(|(holder, _)| scope.tell(holder, lock, plea));
