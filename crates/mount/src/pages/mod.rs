@@ -15,6 +15,7 @@ mod long_writes;
 mod merging;
 mod punches;
 mod recalls;
+mod refused;
 mod requests;
 mod retained;
 mod settling;

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use glockworks_cluster::Mode::{Exclusive, Shared};
-use glockworks_cluster::{Kind, LockId, Mode, Wait};
+use glockworks_cluster::{Kind, LockId, Mode};
 
 use self::Call::*;
 use super::search::{FILE, Model, Node, Work, digest, explore};
@@ -20,6 +20,8 @@ enum Call {
     PatientWindow,
     /// A fill of the first, which claims the others.
     Fault(u64, u64, Mode),
+    /// A fill of the first, which guesses the others, and whether it tries for all of them first.
+    Run(u64, u64, bool),
     /// A read or a write, which caches nothing.
     Transfer(u64, u64, Mode),
     /// What `runs_to_lock` is there to prevent.
@@ -61,10 +63,13 @@ impl File {
         let taker = |mode| locks.taker(node, FILE, (mode, Purpose::Fill));
         let (first, mode, held) = match call {
             Window(first, end) => {
-                (first, Exclusive, taker(Exclusive).try_for(first..end, Wait::Try).await)
+                (first, Exclusive, taker(Exclusive).try_window(None, first..end, end - first).await)
             }
             PatientWindow => (0, Exclusive, taker(Exclusive).try_patiently(0..2, 2).await),
             Fault(first, end, mode) => (first, mode, taker(mode).claim(first..end).await),
+            Run(first, end, goes_on) => {
+                (first, Exclusive, taker(Exclusive).take_run(first..end, goes_on).await)
+            }
             Transfer(first, end, mode) => (first, mode, taker(mode).take(first..end).await),
             TakeSpanTwice => {
                 let _earlier = taker(Exclusive).take(0..1).await;
@@ -80,7 +85,7 @@ impl File {
         self.check(node, pages.clone(), mode);
         match call {
             Transfer(_, end, _) => return assert_eq!(pages.end, end),
-            Fault(..) => assert!(!pages.is_empty()),
+            Fault(..) | Run(..) => assert!(!pages.is_empty()),
             _ => {}
         }
         self.cached.borrow_mut().extend(pages.map(|page| ((page, node.index), mode)));
@@ -117,7 +122,7 @@ impl Model for File {
     }
 }
 
-const PROGRAMS: [&[Call]; 9] = [
+const PROGRAMS: [&[Call]; 11] = [
     &[Window(0, 2), Close],
     &[Window(1, 3)],
     &[PatientWindow],
@@ -127,6 +132,8 @@ const PROGRAMS: [&[Call]; 9] = [
     &[Fault(1, 2, Shared)],
     &[Transfer(0, 2, Shared)],
     &[Transfer(1, 3, Exclusive)],
+    &[Run(0, 2, false)],
+    &[Run(1, 3, true)],
 ];
 
 #[test]
