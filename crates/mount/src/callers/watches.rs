@@ -76,12 +76,20 @@ impl Sleeper {
         self.answered.elapsed() < LONGEST_WAKING
     }
 
-    /// Blocks until the thread has run, and has had `grace` since.
-    pub async fn let_wake(&self, worker: &dyn Worker, grace: Duration) {
-        while self.is_worth_waiting_for()
+    pub fn thread(&self) -> u32 {
+        self.thread
+    }
+
+    /// False too once it is no longer worth waiting for.
+    pub async fn has_yet_to_run(&self, worker: &dyn Worker) -> bool {
+        self.is_worth_waiting_for()
             && turns_in(worker.read_about_thread(self.thread, "schedstat").await)
                 == Some(self.turns)
-        {
+    }
+
+    /// Blocks until the thread has run, and has had `grace` since.
+    pub async fn let_wake(&self, worker: &dyn Worker, grace: Duration) {
+        while self.has_yet_to_run(worker).await {
             worker.sleep(grace).await;
         }
         worker.sleep(grace).await;
