@@ -14,7 +14,7 @@ pub(crate) struct Fill {
     mode: Mode,
     /// By the kernel.
     asked: Range<u64>,
-    /// From the same page on. It is empty if the window is refused with no request.
+    /// It is empty if the window is refused with no request.
     pub(crate) wanted: Range<u64>,
     way: Way,
 }
@@ -25,13 +25,14 @@ enum Way {
     /// It waits for a neighbour's whole span, and keeps its own.
     FirstWindow,
     Claim,
+    ClaimBackwards,
     Run(Step),
 }
 
 impl Fill {
     /// Whether it is likely to get fewer pages than it wants.
     pub(crate) fn expects_neighbours(&self) -> bool {
-        matches!(self.way, Way::Run(Step::Begin(_)))
+        matches!(self.way, Way::Run(Step::Begin(_)) | Way::ClaimBackwards)
     }
 }
 
@@ -42,24 +43,29 @@ impl Hosts {
         asked: Range<u64>,
         mode: Mode,
     ) -> Fill {
-        let (count, way) = match asked.end - asked.start {
+        let from_start = |(count, way)| (asked.start..asked.start + count, way);
+        let (wanted, way) = match asked.end - asked.start {
             1 => self.plan_fault(deferred, asked.start, mode),
-            _ if mode == Mode::Exclusive => self.plan_window((inode, deferred), &asked),
-            count => (count, Way::Window),
+            _ if mode == Mode::Exclusive => from_start(self.plan_window((inode, deferred), &asked)),
+            _ => (asked.clone(), Way::Window),
         };
-        Fill { inode, mode, wanted: asked.start..asked.start + count, asked, way }
+        Fill { inode, mode, asked, wanted, way }
     }
 
-    fn plan_fault(&self, deferred: &Deferred, page: u64, mode: Mode) -> (u64, Way) {
+    fn plan_fault(&self, deferred: &Deferred, page: u64, mode: Mode) -> (Range<u64>, Way) {
         let Deferred { guesses, runs, .. } = deferred;
-        let follows_a_fault = guesses.note_fault(page);
+        let (last_fault, is_writable) = (guesses.note_fault(page), mode == Mode::Exclusive);
         if guesses.is_ready(page) {
-            return (1, Way::Claim);
-        }
-        match (mode == Mode::Exclusive).then(|| runs.step_for(page, &self.crowding)).flatten() {
-            Some(step) => (step.pages(), Way::Run(step)),
-            None if follows_a_fault => (guesses.pages_for_claim(), Way::Claim),
-            None => (1, Way::Claim),
+            (page..page + 1, Way::Claim)
+        } else if is_writable && last_fault == Some(page + 1) {
+            // Half as many, since what lies before a tile is seldom a mere guess.
+            (page.saturating_sub(guesses.pages_for_claim() / 2)..page + 1, Way::ClaimBackwards)
+        } else if is_writable && let Some(step) = runs.step_for(page, &self.crowding) {
+            (page..page + step.pages(), Way::Run(step))
+        } else if last_fault.is_some_and(|last| last + 1 == page) {
+            (page..page + guesses.pages_for_claim(), Way::Claim)
+        } else {
+            (page..page + 1, Way::Claim)
         }
     }
 
@@ -80,12 +86,12 @@ impl Hosts {
         (trusted, if trusted > count { Way::FirstWindow } else { Way::Window })
     }
 
-    /// `None` if the window is refused.
+    /// Also says which pages it has got. `None` if the window is refused.
     pub(crate) async fn lock_for_fill(
         &self,
         deferred: &Deferred,
         fill: &Fill,
-    ) -> Result<Option<HeldPages>> {
+    ) -> Result<Option<(Range<u64>, HeldPages)>> {
         let Fill { asked, wanted, .. } = fill;
         let (first, count) = (asked.start, asked.end - asked.start);
         let taker =
@@ -97,6 +103,10 @@ impl Hosts {
             Way::Window => taker.try_window(None, wanted.clone(), count).await?,
             Way::FirstWindow => taker.try_patiently(wanted.clone(), count).await?,
             Way::Claim => taker.claim(wanted.clone()).await?,
+            Way::ClaimBackwards => {
+                let held = taker.claim_backwards(wanted.clone()).await?;
+                return Ok(Some((asked.end - held.count()..asked.end, held)));
+            }
             Way::Run(step) => {
                 let goes_on = matches!(step, Step::Extend(_));
                 let held = taker.take_run(wanted.clone(), goes_on).await?;
@@ -116,6 +126,6 @@ impl Hosts {
             self.crowding.note_guess(false);
             deferred.runs.note_window(first..first + held.count(), first + count / 2);
         }
-        Ok(Some(held))
+        Ok(Some((first..first + held.count(), held)))
     }
 }

@@ -4,6 +4,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join_all;
+use glockworks_cluster::observer::answers::Totals;
 use glockworks_cluster::{Kind, LockId, Mode};
 use glockworks_fs::interface::PAGE_BYTES as PAGE;
 use glockworks_fs::quotas::{Change, Subject};
@@ -107,6 +109,15 @@ impl Frame {
     fn mode_of_span(&self, node: usize, page: u64) -> Mode {
         let span = LockId::new(Kind::Span, self.inode, page - page % SPAN_PAGES);
         self.stage.mount(node).life.member().unwrap().cached_mode(span)
+    }
+
+    fn has_page(&self, node: usize, page: u64) -> bool {
+        let page = LockId::new(Kind::Page, self.inode, page);
+        self.stage.mount(node).life.member().unwrap().cached_mode(page) == Mode::Exclusive
+    }
+
+    fn totals(&self, node: usize) -> Totals {
+        self.stage.mount(node).life.member().unwrap().observer().totals()
     }
 
     async fn crash(&self, victims: &[usize]) {
@@ -302,6 +313,138 @@ fn a_painter_that_stays_shares_its_spans_soon_and_keeps_its_page() {
         assert_eq!(member.cached_mode(page), Mode::Exclusive);
         for (actor, offset) in [(&painter, late), (&neighbour, early)] {
             assert_eq!(frame.does(actor, Call::Load(offset)).await, Answer::Number(offset));
+            frame.does(actor, Call::Close).await;
+        }
+    });
+}
+
+#[test]
+fn a_page_belongs_to_the_nearest_fault_at_or_before_it() {
+    play_neighbours(async |frame, [first, second]| {
+        let painter = frame.paint(first, 200 * PAGE).await;
+        let neighbour = frame.paint(second, 208 * PAGE + 8).await;
+        seconds(1).await;
+        assert!((200..208).all(|page| frame.has_page(first, page)));
+        assert!((208..248).all(|page| !frame.has_page(first, page)));
+
+        let store = |page| Call::Store(page * PAGE, page * PAGE);
+        for (actor, pages) in [(&neighbour, 209..220), (&painter, 201..209)] {
+            for page in pages {
+                frame.does(actor, store(page)).await;
+            }
+        }
+        // They share one page, and no other has moved with it.
+        assert!((200..=208).all(|page| frame.has_page(first, page)));
+        assert!((209..220).all(|page| frame.has_page(second, page)));
+        for offset in (200..220).map(|page| page * PAGE).chain([208 * PAGE + 8]) {
+            assert_eq!(frame.does(&neighbour, Call::Load(offset)).await, Answer::Number(offset));
+        }
+        for actor in [&painter, &neighbour] {
+            frame.does(actor, Call::Close).await;
+        }
+    });
+}
+
+#[test]
+fn a_tile_that_is_stored_backwards_takes_no_call_for_each_page() {
+    play_neighbours(async |frame, [first, second]| {
+        let stayer = frame.paint(first, 200 * PAGE).await;
+        let painter = frame.paint(second, 230 * PAGE).await;
+        let (before, offsets) = (frame.totals(second), (206..230).rev().map(|page| page * PAGE));
+        for offset in offsets.clone() {
+            frame.does(&painter, Call::Store(offset, offset)).await;
+        }
+        let calls = frame.totals(second).calls_to_hosts - before.calls_to_hosts;
+        assert!(calls <= 12, "{calls} calls for 24 pages");
+        for offset in offsets.chain([200 * PAGE]) {
+            assert_eq!(frame.does(&stayer, Call::Load(offset)).await, Answer::Number(offset));
+        }
+        for actor in [&stayer, &painter] {
+            frame.does(actor, Call::Close).await;
+        }
+    });
+}
+
+/// Six programs each take the next tile, and share its first and last page. Meanwhile the host dies,
+/// with a run of its own among theirs or with none.
+#[test]
+fn a_crowd_keeps_every_synced_tile_through_a_crash_at_any_moment() {
+    const TILES: u64 = 36;
+    play(36, async |frame, seed| {
+        let [host, nodes @ ..] = frame.roles();
+        let (hosts_page, has_a_run) = (100 * PAGE + 16, seed % 2 == 0);
+        let offsets = |tile: u64| {
+            let pages = 20 + tile * 11..=31 + tile * 11;
+            let mut offsets = Vec::from_iter(pages.map(|page| page * PAGE + tile % 2 * 8));
+            if (tile + seed) % 5 == 0 {
+                offsets.reverse();
+            }
+            offsets
+        };
+        if has_a_run {
+            let painter = frame.paint(host, hosts_page).await;
+            frame.does(&painter, Call::Sync).await;
+        }
+        let next = Cell::new(0);
+        let paint = async |node| {
+            let actor = frame.stage.cast(node, 0, Temper::PROMPT);
+            while next.get() < TILES {
+                let tile = next.replace(next.get() + 1);
+                for call in [Call::Open("/log".into(), O_RDWR, 0), Call::Map] {
+                    frame.does(&actor, call).await;
+                }
+                for offset in offsets(tile) {
+                    frame.does(&actor, Call::Store(offset, offset)).await;
+                }
+                for call in [Call::Sync, Call::Close] {
+                    let answer = frame.stage.call(&actor, call).await;
+                    assert!(answer.is_ok() || has_a_run && answer == Err(Errno::EIO), "{answer:?}");
+                }
+            }
+        };
+        let crash = async {
+            pause(600).await;
+            frame.crash(&[host]).await;
+        };
+        futures::join!(join_all(nodes.repeat(3).into_iter().map(paint)), crash);
+        let collector = frame.map(host).await;
+        for offset in (0..TILES).flat_map(offsets).chain(has_a_run.then_some(hosts_page)) {
+            assert_eq!(frame.does(&collector, Call::Read(offset)).await, Answer::Number(offset));
+        }
+        let _may_report_the_death = frame.stage.call(&collector, Call::Close).await;
+    });
+}
+
+/// Its rival asks for the page again at once, and would otherwise have it back first nearly every time.
+#[test]
+fn a_page_stays_until_the_thread_that_it_was_fetched_for_has_run() {
+    const STORES: u64 = 20;
+    play(12, async |frame, _| {
+        let [_, late, prompt] = frame.roles();
+        let temper = Temper { starved: Some((1, Duration::from_millis(40))), computes: false };
+        let starved = open(&frame.stage, late, O_RDWR, temper).await;
+        frame.does(&starved, Call::Map).await;
+        let (rival, is_over) = (frame.map(prompt).await, Cell::new(false));
+        frame.does(&starved, Call::Store(0, 0)).await;
+        let before = frame.totals(late).calls_to_hosts;
+        let store = async {
+            for number in 1..=STORES {
+                frame.does(&starved, Call::Store(0, number)).await;
+            }
+            is_over.set(true);
+        };
+        let compete = async {
+            while !is_over.get() {
+                frame.does(&rival, Call::Store(8, 1)).await;
+                world().sleep(Duration::from_millis(1)).await;
+            }
+        };
+        futures::join!(store, compete);
+        let calls = frame.totals(late).calls_to_hosts - before;
+        eprintln!("CALLS {calls}");
+        assert!(calls <= 4 * STORES, "{calls} calls");
+        assert_eq!(frame.does(&rival, Call::Load(0)).await, Answer::Number(STORES));
+        for actor in [&starved, &rival] {
             frame.does(actor, Call::Close).await;
         }
     });

@@ -22,6 +22,8 @@ enum Call {
     Fault(u64, u64, Mode),
     /// A fill of the first, which guesses the others, and whether it tries for all of them first.
     Run(u64, u64, bool),
+    /// A fill of the last, which claims the others.
+    Backwards(u64, u64),
     /// A read or a write, which caches nothing.
     Transfer(u64, u64, Mode),
     /// What `runs_to_lock` is there to prevent.
@@ -70,6 +72,10 @@ impl File {
             Run(first, end, goes_on) => {
                 (first, Exclusive, taker(Exclusive).take_run(first..end, goes_on).await)
             }
+            Backwards(first, end) => {
+                let held = taker(Exclusive).claim_backwards(first..end).await;
+                (end - held.as_ref().unwrap().count(), Exclusive, held)
+            }
             Transfer(first, end, mode) => (first, mode, taker(mode).take(first..end).await),
             TakeSpanTwice => {
                 let _earlier = taker(Exclusive).take(0..1).await;
@@ -85,7 +91,7 @@ impl File {
         self.check(node, pages.clone(), mode);
         match call {
             Transfer(_, end, _) => return assert_eq!(pages.end, end),
-            Fault(..) | Run(..) => assert!(!pages.is_empty()),
+            Fault(..) | Run(..) | Backwards(..) => assert!(!pages.is_empty()),
             _ => {}
         }
         self.cached.borrow_mut().extend(pages.map(|page| ((page, node.index), mode)));
@@ -122,7 +128,7 @@ impl Model for File {
     }
 }
 
-const PROGRAMS: [&[Call]; 11] = [
+const PROGRAMS: [&[Call]; 12] = [
     &[Window(0, 2), Close],
     &[Window(1, 3)],
     &[PatientWindow],
@@ -134,6 +140,7 @@ const PROGRAMS: [&[Call]; 11] = [
     &[Transfer(1, 3, Exclusive)],
     &[Run(0, 2, false)],
     &[Run(1, 3, true)],
+    &[Backwards(0, 2)],
 ];
 
 #[test]
