@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use glockworks_cluster::observer::answers::Totals;
+use glockworks_cluster::observer::Totals;
 use glockworks_cluster::{Kind, LockId, Mode};
 use glockworks_fs::interface::PAGE_BYTES as PAGE;
 use glockworks_fs::quotas::{Change, Subject};
