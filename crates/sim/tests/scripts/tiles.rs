@@ -323,7 +323,7 @@ fn a_page_belongs_to_the_nearest_fault_at_or_before_it() {
     play_neighbours(async |frame, [first, second]| {
         let painter = frame.paint(first, 200 * PAGE).await;
         let neighbour = frame.paint(second, 208 * PAGE + 8).await;
-        seconds(1).await;
+        world().sleep(Duration::from_millis(100)).await;
         assert!((200..208).all(|page| frame.has_page(first, page)));
         assert!((208..248).all(|page| !frame.has_page(first, page)));
 
@@ -334,8 +334,8 @@ fn a_page_belongs_to_the_nearest_fault_at_or_before_it() {
             }
         }
         // They share one page, and no other has moved with it.
-        assert!((200..=208).all(|page| frame.has_page(first, page)));
-        assert!((209..220).all(|page| frame.has_page(second, page)));
+        let pages_of = |node| Vec::from_iter((200..220).filter(|&it| frame.has_page(node, it)));
+        assert_eq!([first, second].map(pages_of), [200..209, 209..220].map(Vec::from_iter));
         for offset in (200..220).map(|page| page * PAGE).chain([208 * PAGE + 8]) {
             assert_eq!(frame.does(&neighbour, Call::Load(offset)).await, Answer::Number(offset));
         }
@@ -429,6 +429,7 @@ fn a_page_stays_until_the_thread_that_it_was_fetched_for_has_run() {
         let before = frame.totals(late).calls_to_hosts;
         let store = async {
             for number in 1..=STORES {
+                world().sleep(Duration::from_millis(100)).await;
                 frame.does(&starved, Call::Store(0, number)).await;
             }
             is_over.set(true);

@@ -194,9 +194,11 @@ impl Glocks for Node {
             Acquired::Waiting(ticket) => Some(Waiter(self.clone(), lock, ticket)),
             _ => None,
         };
+        // As in a node, it is given up even if the future is dropped unpolled.
+        let mut at_once = matches!(acquired, Acquired::Held(_)).then(|| Holder(self.clone(), lock));
         poll_fn(move |context| {
             let _until_dropped = &waiter;
-            let mut is_granted = matches!(acquired, Acquired::Held(_));
+            let mut is_granted = at_once.is_some();
             if let Acquired::Waiting(ticket) = acquired {
                 let waits = &mut self.cluster.borrow_mut().waits;
                 let Some(outcome) = waits[&(self.index, ticket)].1 else {
@@ -205,7 +207,8 @@ impl Glocks for Node {
                 waits.remove(&(self.index, ticket));
                 is_granted = outcome;
             }
-            let holder = self.note((lock, is_granted)).1.then(|| Holder(self.clone(), lock));
+            let hold = || at_once.take().unwrap_or_else(|| Holder(self.clone(), lock));
+            let holder = self.note((lock, is_granted)).1.then(hold);
             Poll::Ready(holder.ok_or(LockError::WouldBlock { holder: None }))
         })
     }
