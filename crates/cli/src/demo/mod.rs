@@ -97,6 +97,7 @@ fn night(
         rate,
         textures: 256,
         in_turn: false,
+        trace: None,
     };
     heading("Finding out how much this machine can carry");
     let trial = render::perform(&job(3.0, None), |_| ())?;

@@ -31,6 +31,7 @@ pub struct Job {
     pub rate: Option<f64>,
     pub textures: u64,
     pub in_turn: bool,
+    pub trace: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

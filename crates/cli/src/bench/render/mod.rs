@@ -4,6 +4,7 @@
 mod check;
 mod job;
 mod notebook;
+mod trace;
 mod worker;
 
 use std::fs::{self, File};
@@ -24,6 +25,8 @@ pub use worker::{WorkerArguments, work};
 
 /// A worker that is still in its last task this long after it had to begin is hung.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// Whoever records a traced run needs this long to find its processes.
+const NOTICE_SECONDS: f64 = 3.0;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -42,6 +45,9 @@ pub struct Arguments {
     /// Let only one task run at a time, so that the events that it causes can be counted
     #[arg(long)]
     in_turn: bool,
+    /// For `scripts/where-time-goes`: write a line for each task here, and announce the start
+    #[arg(long, hide = true)]
+    trace: Option<PathBuf>,
     /// Decides the data, and names the folder that the run leaves behind [default: random]
     #[arg(long)]
     seed: Option<u64>,
@@ -131,6 +137,7 @@ pub fn run(arguments: &Arguments) -> Result<()> {
         rate: arguments.rate,
         textures: arguments.textures,
         in_turn: arguments.in_turn,
+        trace: arguments.trace.clone(),
     };
     let report = perform(&job, |_| ())?;
     report.print();
@@ -199,7 +206,12 @@ fn render(job: &Job, meanwhile: impl FnOnce(u64)) -> Result<(u64, Vec<Story>)> {
     ensure!(io::copy(&mut ready, &mut io::sink())? == job.workers, "a worker did not start");
 
     // Far enough ahead for all of them to wake.
-    let start_ns = now_ns() + nanoseconds(0.1 + job.workers as f64 * 1e-4);
+    let mut start_ns = now_ns() + nanoseconds(0.1 + job.workers as f64 * 1e-4);
+    if let Some(path) = &job.trace {
+        trace::create(path)?;
+        start_ns += nanoseconds(NOTICE_SECONDS);
+        println!("Starting at {:.6}", trace::unix_seconds(start_ns));
+    }
     notebook.write_start_ns(start_ns)?;
     drop(start);
     let Job { seconds, mounts, .. } = job;

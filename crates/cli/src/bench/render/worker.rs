@@ -17,6 +17,7 @@ use super::job::{
     TEXTURE_TILES, Task, shader_source,
 };
 use super::notebook::{Note, Notebook, Pen, append_to};
+use super::trace::{Marks, Trace};
 use crate::bench::measure::{nanoseconds, next_gap_ns, now_ns};
 
 const OPEN_TEXTURES: usize = 100;
@@ -72,6 +73,8 @@ impl Worker {
     fn run(&mut self, notebook: &Notebook) -> Result<u64> {
         let end_ns = self.start_ns + nanoseconds(self.job.seconds);
         let (mut due_ns, mut turn, mut missed) = (self.start_ns, 0, 0);
+        let node = self.job.node_of(self.number);
+        let mut trace = self.job.trace.as_ref().map(|path| Trace::open(path, node)).transpose()?;
         loop {
             due_ns = match self.job.rate {
                 Some(rate) => {
@@ -90,26 +93,36 @@ impl Worker {
                 continue;
             }
             let task = Task { worker: self.number, turn, tile: self.pen.next_tile()? };
-            self.render(task)?;
+            let marks = self.render(task, due_ns, began_ns)?;
             self.pen.write(&Note::Done { task, due_ns, began_ns, ended_ns: now_ns() })?;
+            if let Some(trace) = &mut trace {
+                trace.add(marks)?;
+            }
             turn += 1;
         }
     }
 
-    fn render(&mut self, task: Task) -> Result<()> {
+    fn render(&mut self, task: Task, due_ns: u64, began_ns: u64) -> Result<Marks> {
         for _ in 0..4 {
             self.find_shader().context("looking for a shader")?;
         }
+        let searched = now_ns();
         for _ in 0..8 {
             self.read_texture().context("reading a texture")?;
         }
+        let read = now_ns();
         self.paint(task).context("writing a tile through a mapping")?;
+        let painted = now_ns();
         self.publish(task).context("publishing an output")?;
+        let published = now_ns();
         self.log(task).context("appending to a log")?;
+        let logged = now_ns();
+        let mut reviewed = logged;
         if self.random.random_ratio(1, 10) {
             self.review_a_neighbour().context("reading another node's work")?;
+            reviewed = now_ns();
         }
-        Ok(())
+        Ok([due_ns, began_ns, searched, read, painted, published, logged, reviewed])
     }
 
     fn expect(&mut self, right: bool, complaint: impl FnOnce() -> String) -> Result<()> {
