@@ -52,6 +52,7 @@ mod slow_disks;
 mod spares;
 mod stage;
 mod stalls;
+mod stampedes;
 mod stores;
 mod sums;
 mod tails;
