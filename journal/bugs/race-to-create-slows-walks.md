@@ -1,8 +1,5 @@
 +++
-status = "open"
-class = "hangs"
-issue = "**Every path through a directory is slow for seconds after several nodes race to create one file in it,** such as a job's log. Make that file before the job starts, or in a directory of its own."
-scripts = ["race-to-create-slows-walks"]
+status = "fixed"
 +++
 
 # A race to create one file slows every walk through its directory

@@ -287,6 +287,8 @@ const AHEAD: Call = Call::Acquire(patiently(SH).ahead_of_demote());
 const TRY: Call = Call::Acquire(Request::new(EX, Wait::Try));
 const NUDGE: Call = Call::Acquire(Request::new(EX, Wait::TryAndNudge));
 const OUST: Call = Call::Acquire(Request::new(EX, Wait::ToOust(END)));
+const OUST_OR_DEFER: Call =
+    Call::Acquire(Request::new(EX, Wait::ToOust(END)).with_deferral(Deferral::Accept));
 const SHARE: Call = Call::Acquire(Request::new(SH, Wait::TryAndAskToShare));
 
 const RECORDS: &[Call] = &[
@@ -362,6 +364,12 @@ fn prefetching() {
 #[test]
 fn ousting() {
     check(&Bounds { start: &[EX, UN, UN], menu: &[WRITE, OUST], ..BASE });
+}
+
+#[test]
+fn racing_to_create() {
+    let (menu, budget) = (&[OUST_OR_DEFER, WRITE_OR_DEFER], Budget { cancels: 0, ..BASE.budget });
+    check(&Bounds { start: &[SH, SH, SH], menu, budget, ..BASE });
 }
 
 #[test]
