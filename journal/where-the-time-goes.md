@@ -9,10 +9,10 @@ Make this table before choosing what to speed up, and after each big change. It 
 
 ```sh
 make guide build
-scripts/isolated bash -c 'target/release/glockworks up $TMPDIR/farm --nodes 96 --metrics && scripts/where-time-goes run $TMPDIR/farm LOAD'
+scripts/isolated scripts/where-time-goes peak target/release/glockworks LOAD
 ```
 
-[The script](../scripts/where-time-goes) says what `LOAD` must do. Here it was the outside load of [the other timings](../docs/performance.md#how-it-was-measured), changed only to write a line for each task.
+`LOAD` is `target/release/glockworks` again, for `bench render`, or the outside load of [the other timings](../docs/performance.md#how-it-was-measured). [The script](../scripts/where-time-goes) says what such a program must do.
 
 ## The limit
 
@@ -228,7 +228,7 @@ Nearly every node complained of a link in the same minutes. Whether the tunnels 
 
 ## The load's trace
 
-The script needs a load that writes a line for each task, and `glockworks bench render` cannot yet. This is the change that was made to the outside load's source.
+The script needs a load that writes a line for each task. Both loads now have `--trace`. This is the change that was made to the outside load's source.
 
 ```diff
 34c35
@@ -356,3 +356,53 @@ By quarters of a second, the typical task took 322, 178, 149, 120, 101, 78 and 5
 | Lock requests a task | 79, 80 | 77, 78 | 17, 17 |
 
 **This load hides a gap.** Its neighbouring tiles are seldom painted at one time. [When they are](a-frame-painted-at-once.md), the peak is not carried.
+
+## On one machine, at 4adbc974
+
+This is release 0.7.0, guided, on an idle machine of 32 AMD EPYC cores. The build was 3625daed, which adds only the trace of `bench render`. Every answer was right, and no task was missed.
+The machine's runs were: the outside load, `bench render`, the outside load for 50 s, `bench render`, and the outside load under `perf`. Pairs are in that order, and single figures are each load's last run.
+
+**The outside load keeps the processors three quarters full, and a task spends 29% of its time queued for one. `bench render` fills them: its tiles need six times the lock requests, and take half of each task's time.**
+
+| | The outside load | `bench render` | The limit |
+|---|---|---|---|
+| Tasks a second | 1,985, 1,989 | 1,784, 1,914 | 2,000 |
+| A typical task, ms | 149, 53 | 879, 463 | 6.3 |
+| p99, ms | 726, 258 | 4,603, 1,431 | 18 |
+| The same, of those due in the first second; the median of later seconds | 439; 131 | 1,025; 1,433 | |
+| Processor, ms a task | 13.6, 11.9 | 17.1, 15.4 | 2.7 |
+| Half, 90% and the last of the nodes had finished, s | 20.00, 20.03, 20.07 | 20.64, 20.75, 20.85 | 20, 20, 20.02 |
+| Half, 90% and the worst of the nodes' p99s, ms | 241, 333, 453 | 1,358, 1,860, 2,261 | |
+
+| Phase, ms | Outside: typical, p99 | Mean | Mean in the slowest 1% | `bench render`: typical, p99 | Mean | Mean in the slowest 1% |
+|---|---|---|---|---|---|---|
+| The whole task | 53, 258 | 65 | 324 | 463, 1,431 | 504 | 1,722 |
+| Behind earlier tasks | 0.2, 49 | 2.1 | 36 | 3.5, 911 | 79 | 1,063 |
+| Search | 0.2, 21 | 1.8 | 16 | 0.1, 55 | 3.1 | 3.8 |
+| Textures | 8.0, 77 | 12 | 65 | 36, 236 | 52 | 73 |
+| Tile | 17, 94 | 22 | 91 | 257, 649 | 267 | 382 |
+| Publish | 10, 62 | 13 | 58 | 28, 259 | 45 | 119 |
+| Append | 9.0, 50 | 12 | 44 | 36, 199 | 48 | 61 |
+| Review, one task in ten | 24, 89 | 2.9 | 14 | 87, 334 | 11 | 21 |
+| Of all that, running | 2.3, 3.7 | 2.3 | 3.0 | 2.5, 4.6 | 2.6 | 2.8 |
+| Queued for a core | 13, 93 | 19 | 95 | 136, 524 | 162 | 250 |
+
+| In the 20 s | The outside load | `bench render` |
+|---|---|---|
+| The 32 cores: kernel, user code, network interrupts, waiting for the disk, idle | 42, 27, 6, 10, 14% | 50, 34, 8, 6, 2% |
+| Processor, ms a task: nodes' loops, their other threads, the store, masters | 7.4, 0.3, 1.7, 0.24 | 9.9, 0.7, 1.6, 0.59 |
+| A node's loop: running, queued for a core | 15, 12% | 20, 20% |
+| The busiest loop: running; calls hosted each second | 47%; 4,630 | 52%; 4,824 |
+| Asleep: for the node's answer, a page, the kernel's locks on directories and logs | 69, 26, 5% | 48, 37, 9% |
+| A task's FUSE requests, wakes, calls to hosts, lock requests | 66, 83, 10.8, 17.7 | 94, 121, 20.2, 114 |
+| Nodes' waits for each task: calls to hosts | 10.8 of 3.3 ms | 20.2 of 5.1 |
+| Locks | 7.9 of 1.2 | 105 of 4.9 |
+| Reads; writes | 6.4 of 0.7; 4.4 of 2.9 | 7.0 of 0.8; 2.7 of 2.7 |
+| The store's disk: busy; MB/s written | 84%; 517 | 85%; 520 |
+
+Under `perf`, the outside load's busy time was computing 53%, sending 15%, waking 10%, switching 9%, FUSE's copies 6%, the cipher 5% and the disk 2%. No function of ours had over 1.1%.
+
+**Why the last were last.** There is no long tail: the last node ends 0.04 to 0.1 s after the 90%. In three of those four runs, the tenth with the worst p99 hosted three or four times as many calls as the mean.
+In `bench render`, the slowest tasks mostly wait behind their process's earlier ones.
+
+[Why the p99 is unsteady](why-the-peak-is-unsteady.md) has the run of 50 s.

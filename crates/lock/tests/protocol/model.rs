@@ -368,8 +368,7 @@ fn ousting() {
 
 #[test]
 fn racing_to_create() {
-    let (menu, budget) = (&[OUST_OR_DEFER, WRITE_OR_DEFER], Budget { cancels: 0, ..BASE.budget });
-    check(&Bounds { start: &[SH, SH, SH], menu, budget, ..BASE });
+    check(&Bounds { menu: &[OUST_OR_DEFER, WRITE_OR_DEFER, Call::Release], ..BASE });
 }
 
 #[test]
