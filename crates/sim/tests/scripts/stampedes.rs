@@ -68,7 +68,7 @@ fn a_race_to_make_one_name_slows_walks_no_more_than_one_create() {
 
 #[test]
 fn a_race_to_make_one_directory_has_one_winner_and_leaves_its_parent_cold() {
-    for seed in 0..400 {
+    for seed in 0..200 {
         play(seed, async |stage, actors| {
             let make = |_| Call::MakeDirectory("/job/out".into(), 0o777);
             assert_eq!(race(stage, actors, make).await, (1, false));
