@@ -99,7 +99,7 @@ The last step is why cooling after 1,024 calls, without the usual 2 s (c9141c93)
 | Cure | Verdict |
 |---|---|
 | Look for the name under the shared lock first | Not enough, by reading. The racers have just done that, and queue for the exclusive lock together |
-| Queue only until another node gets the lock (`Wait::ToOust`), and then look under the shared one | Written, in 4263ce23, behind `CURE=1`. It compiles, but **has never run,** and nor have that commit's stories for the simulator. It needs no new message. But a folder with many real writers would turn hot a round later, in the second that sets the job's p99, so it must be timed |
+| Queue only until another node gets the lock (`Wait::ToOust`), and then look under the shared one | Written, in 4263ce23, behind `CURE=1`. It was run later, and [is now the fix](bugs/race-to-create-slows-walks.md), with a gap closed. It needs no new message. But a folder with many real writers would turn hot a round later, in the second that sets the job's p99, so it must be timed |
 | Let walks that a daemon answers count towards cooling | Not built. It would also serve a folder that had two real writers once, but would still leave 2 s of slow walks |
 
 Both gaps are open bugs, each with a script that counts: [the walks](bugs/race-to-create-slows-walks.md), and [the tiles](bugs/crowded-tiles-fight-for-pages.md).
