@@ -53,6 +53,7 @@ mod slow_disks;
 mod spares;
 mod stage;
 mod stalls;
+mod stampedes;
 mod stores;
 mod sums;
 mod tails;
