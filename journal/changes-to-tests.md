@@ -1685,3 +1685,20 @@ One promise was narrowed without a change to any test: [the limit on an append's
 A model that had not written it read it against the commit (a2169451). **It is as strict.** Every other command is judged as before, and `remove` must both fail and say "only root may do this".
 That refusal comes from the folder of records, so this test shows nothing about a user's rights once root has opened `remove` to users.
 The only other change to tests in the last three commits (f36f6cda) adds two scripts of open bugs, and replaces no check.
+
+## 0.8.0
+
+- With [promised room](promising-room.md), a full quota refuses a fault and never a writeback. So two tests in `real/quotas.rs` store through `/proc/self/mem`, and require that the stores stop at the limit and that each accepted one is kept. They used to require a failed `msync`. The first reads its full tree by `read`, and no longer through a writable mapping (P375).
+- For the same reason, `a_store_to_what_fallocate_has_set_aside_is_not_refused_by_a_quota` lets a load from a hole fail at a limit of 0. Its store and its sync must still succeed.
+- `ceph-stores-pass-full-ratio` brings its pages in before the pool fills, since a later fault may give `SIGBUS`. Its verdict is the same, and it is now the stores that wait, and not their first fault. `stores-under-snapshot-stop-node` accepts `SIGBUS`, and now reads back what was synced.
+- `a_failed_asynchronous_write_does_not_cut_off_other_nodes_appends` fills its volume in steps. One long `fallocate` could give up while there was still room, and the write then succeeded.
+| Change | Why |
+|---|---|
+| The tests' NFS clients send from a port under 1024 | The gateway now refuses others. No check has changed |
+| `nfs-writes-folder-that-is-not-published` differs from the tester's script | The gateway now refuses to start, so it requires that refusal, follows its advice, and makes the same check twice |
+| `lost-files-handle-gives-eio` makes its closed file with `mknod`, and `a_strangers_syncfs_does_not_use_up_the_error_of_a_program_whose_child_lost_a_change` truncates by path | Each must lose that change, and [a `close` now commits it](bugs/closed-truncate-comes-back.md). No check has changed |
+With [syncs that wait for the masters' notes](noting-the-disks-marks.md). No second reader has checked these yet.
+
+- `sync-needs-a-master` demanded that a sync succeeds with no master, which is [the loss](bugs/unnoted-disk-goes-back-far.md) itself. `sync-waits-for-a-master` demands that a `close` still commits then, that one master ends the sync's wait, and that nobody is fenced.
+- `held-writeback-may-wait` waited for its writeback by `msync`, which now needs a master. It waits by `close`, with the same limit.
+- `waiting-node-refuses-right-disk` had its node wait because the folder was a copy, which no longer makes it wait. It now waits because two masters are away.

@@ -215,10 +215,24 @@ impl Link {
     }
 
     /// Serve nothing until this ends: a daemon that froze before the order had left would have no cover.
-    pub async fn watch(&self, mount_point: &Path, connection: u64, locks: Option<PathBuf>) {
+    pub async fn watch(
+        &self,
+        mount_point: &Path,
+        connection: u64,
+        locks: Option<PathBuf>,
+        server: Option<PathBuf>,
+    ) {
         let (mount_point, processes) = (mount_point.into(), [std::process::id(), 0]);
         let sentry = self.sentry();
-        self.give_charge(Charge { mount_point, connection, locks, sentry, processes, number: 0 });
+        self.give_charge(Charge {
+            mount_point,
+            connection,
+            locks,
+            server,
+            sentry,
+            processes,
+            number: 0,
+        });
         self.until(|| self.0.reports_awaited.get() == 0 || self.0.gone.get()).await;
     }
 
@@ -332,6 +346,19 @@ impl Link {
     pub fn pass_on(&self, request: &Request) {
         self.0.passed_writes.borrow_mut().extend(request.is_write_back().then(|| request.clone()));
         self.order(Order::Take(Passed::new(request)));
+    }
+
+    /// For a fill that is about to be answered. Returns whether it must start over after a cover, and then
+    /// takes it. The supervisor stops covering before the daemon has heard which ends it has hidden.
+    pub fn takes_fill(&self, request: &Request) -> bool {
+        if self.is_covering() {
+            self.pass_on(request);
+        } else if self.0.catching_up.get() && !self.0.has_written_off.get() {
+            self.0.held.borrow_mut().push_back(request.clone());
+        } else {
+            return false;
+        }
+        true
     }
 
     /// Ends when the supervisor covers and the kernel has no pages.

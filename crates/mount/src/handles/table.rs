@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 
 use super::authors::Authors;
 use super::lockers::Lockers;
-use super::long_appends::{LongWrite, Refused, Unfinished};
+use super::long_appends::{Cut, LongWrite, Refused, Unfinished};
 use super::losses::HeardLosses;
 use super::programs::Claim;
 use crate::durability::HandleNumbers;
@@ -76,6 +76,8 @@ pub(super) struct Handle {
     pub(super) claim: Option<Claim>,
     pub(super) opener: Opener,
     authors: Authors,
+    /// Its open may have made the file, which needs no right to write.
+    has_created: bool,
     /// That of its file's contents, if it is being run.
     version: Option<i64>,
     since: Instant,
@@ -118,6 +120,7 @@ pub(super) struct OpenFile {
     append: Option<Unfinished>,
     long_write: Option<LongWrite>,
     refused: Refused,
+    cut: Cut,
     pub(super) losses: HeardLosses,
     pub(super) is_written_here: bool,
 
@@ -153,6 +156,7 @@ impl Handles {
             claim,
             opener,
             authors: Authors::default(),
+            has_created: false,
             version: None,
             since: glockworks_runtime::now(),
             _while_open: Box::new(while_open(number)),
@@ -294,15 +298,41 @@ impl Handles {
     }
 
     /// Returns whether its commit can be left to a later flush. Anybody may have stored to a mapping.
-    pub fn note_flush(&mut self, handle: u64, table: u64) -> bool {
+    pub fn note_flush(&mut self, handle: u64, table: u64, thread: u32) -> bool {
         self.handles.get_mut(&handle).is_some_and(|it| {
+            if it.authors == Authors::Nobody && thread == it.opener.thread {
+                it.authors = Authors::Closed(table);
+            }
             it.authors.note_flush(table) && self.files[&it.inode].last_write_back <= it.opened_at
         })
     }
 
-    pub fn may_have_written(&self, handle: u64) -> bool {
-        let writer = self.handles.get(&handle).filter(|it| it.access != Access::Read && !it.broken);
-        writer.is_some_and(|it| self.files[&it.inode].is_written_here)
+    /// Its thread, if that has yet to close the handle, and nobody has written through it.
+    pub fn silent_opener(&self, handle: u64) -> Option<u32> {
+        let it = self.handles.get(&handle).filter(|it| it.authors == Authors::Nobody)?;
+        (self.files[&it.inode].last_write_back <= it.opened_at).then_some(it.opener.thread)
+    }
+
+    pub fn note_creation(&mut self, handle: u64) {
+        self.handles.entry(handle).and_modify(|it| it.has_created = true);
+    }
+
+    /// For a change other than a write, whose request names no table of descriptors.
+    pub fn note_change(&mut self, handle: u64, thread: u32) {
+        if let Some(it) = self.handles.get_mut(&handle).filter(|it| it.opener.thread != thread) {
+            it.authors = Authors::Others;
+        }
+    }
+
+    pub fn may_have_changed_its_file(&self, handle: u64) -> bool {
+        let intact = self.handles.get(&handle).filter(|it| !it.broken);
+        intact.is_some_and(|it| it.access != Access::Read || it.has_created)
+    }
+
+    /// Whether it can be mapped writable, and a page has been written back since it was opened.
+    pub fn may_have_stored(&self, handle: u64) -> bool {
+        let mappable = self.handles.get(&handle).filter(|it| it.access == Access::Both);
+        mappable.is_some_and(|it| self.was_written_back_since(it.inode, it.opened_at))
     }
 
     /// Whether each of these pages has been written back since the handle was opened.
@@ -358,6 +388,10 @@ impl Handles {
 
     pub fn refused(&mut self, inode: InodeId) -> Option<&mut Refused> {
         Some(&mut self.files.get_mut(&inode)?.refused)
+    }
+
+    pub fn cut(&mut self, inode: InodeId) -> Option<&mut Cut> {
+        Some(&mut self.files.get_mut(&inode)?.cut)
     }
 
     pub fn is_open(&self, inode: InodeId) -> bool {
@@ -432,6 +466,10 @@ impl Handles {
 
     pub fn may_be_mapped_by_another_name(&self, inode: InodeId) -> bool {
         self.files.get(&inode).is_some_and(|file| !file.stacked.is_empty())
+    }
+
+    pub fn can_write(&self, handle: u64) -> bool {
+        self.handles.get(&handle).is_some_and(|handle| handle.access != Access::Read)
     }
 
     pub fn can_map(&self, handle: u64) -> bool {

@@ -17,7 +17,7 @@ use super::punches::{Phase, Punch};
 use super::sizes::Effect;
 use super::sizes::gate::LONGEST_HOLD;
 use crate::admission::deadlines::in_time;
-use crate::callers::call::{Call, Outcome};
+use crate::callers::call::{Call, Failure, Outcome};
 use crate::callers::detentions::Detained;
 
 /// For a thread that is using a page to ask for it again, once it has been recalled.
@@ -36,6 +36,7 @@ impl<F: Operations> FileData<F> {
         self.files.check_handle(handle).await?;
         self.files.settle_claim(handle).await?;
         let (inode, thread, bytes) = (call.inode, call.thread(), offset..offset + length);
+        self.files.handles.borrow_mut().note_change(handle, thread);
         let keep_size = mode as i32 & libc::FALLOC_FL_KEEP_SIZE != 0;
         let change = match mode as i32 & !libc::FALLOC_FL_KEEP_SIZE {
             0 => SpaceChange::Allocate { keep_size },
@@ -60,10 +61,12 @@ impl<F: Operations> FileData<F> {
         // A large allocation may take minutes, and the kernel lets no caller go before its answer.
         let hold = tokio::select! {
             biased;
-            hold = self.cx.filesystem.change_space(inode, bytes.clone(), change) => hold?,
-            () = self.gateway.callers.await_kill(thread) => return Err(Errno::EINTR.into()),
+            hold = self.cx.filesystem.change_space(inode, bytes.clone(), change) => hold.map_err(Failure::from),
+            () = self.gateway.callers.await_kill(thread) => Err(Errno::EINTR.into()),
         };
-        let Some(hold) = hold else {
+        // Unless the size changes, the kernel would believe an earlier reply that it takes in later.
+        self.metadata.names.attributes_changed(inode);
+        let Some(hold) = hold? else {
             commit().await?;
             admit_size().await?;
             return call.reply(&());
