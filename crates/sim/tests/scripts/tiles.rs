@@ -442,7 +442,6 @@ fn a_page_stays_until_the_thread_that_it_was_fetched_for_has_run() {
         };
         futures::join!(store, compete);
         let calls = frame.totals(late).calls_to_hosts - before;
-        eprintln!("CALLS {calls}");
         assert!(calls <= 4 * STORES, "{calls} calls");
         assert_eq!(frame.does(&rival, Call::Load(0)).await, Answer::Number(STORES));
         for actor in [&starved, &rival] {
