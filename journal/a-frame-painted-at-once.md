@@ -7,6 +7,8 @@ about = "why `bench render` costs more than the outside load, and the cures that
 
 **`bench render` is right, and shows two real gaps. The large one: when neighbouring tiles are painted at the same moment, a tile's stores take 97 ms in place of 4. The small one: a race to make a log in the job's top folder can slow every walk for seconds. Neither is cured.**
 
+Later, [runs of pages](runs-of-pages.md) narrowed the first.
+
 ## How it was found
 
 [Our own load was far worse](timing-0-7.md#our-own-load) than the outside one, which does the same steps. So each difference got a switch.

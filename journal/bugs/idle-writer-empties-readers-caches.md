@@ -25,7 +25,16 @@ With CONTROL=1 the idle handle has `O_WRONLY`.
 
 ## What was tried
 
-Nothing yet.
+Nothing was built, since by reasoning none of these is safe. All handles share one page cache, and the kernel reports neither an `mmap` nor the first store to a page that it has.
+So a page that was filled shared could be stored to while other nodes show the old bytes.
+
+| Option | Against it |
+|---|---|
+| Fill shared for a handle that is read-only | A mapping of the other handle uses the same page, with no request |
+| Rely on each `mmap` dropping the file's pages, as it does from Linux 6.6 | A reader can fill a page after the drop, and the daemon does not know that there was one |
+| Look in `/proc` for a writable mapping at each fill | The drop comes before the mapping is listed, so a fill between the two sees nothing. A handle can also be passed to any process, so each fill would search them all |
+
+It is left to try to give a writable handle an inode of its own in the kernel, and so a cache of its own. Locks, sizes and notifications would then have to span both.
 
 ## The test
 

@@ -29,4 +29,5 @@ Each of those requests is answered at once, so no deadline ends the call.
 
 Scripts with 64 and 96 nodes, of which 12 and 18 had such a handle. All their calls ended within 8 s.
 
-It is left to try to keep a page until the reader that it was fetched for has run, as [for a copy between mappings](copy-between-hot-pages-never-ends.md).
+Writable pages now [stay until their thread has run](../runs-of-pages.md#a-page-stays-until-its-thread-has-run), if it asked for one alone or has just had the same ones. By reading, that ends the loop.
+The recorder's seed has not been run since, so the bug stays open.

@@ -22,6 +22,11 @@ Nobody was fenced, every answer was right, and `fsck` was clean. The longest pha
 It has not been traced. Most of the wait was in writing tiles. For each task done there were 642 waits for locks and 121 calls to nodes, against 13 and 17 when the farm keeps up. Few of the tasks that began had ended by then, which raises those counts.
 [An earlier overload](../where-the-time-goes.md#with-a-worse-link-to-the-store) on a bad link looked the same, with 462 locks.
 
+## What was tried
+
+[Runs of pages](../runs-of-pages.md), and keeping a page until its thread has run, did not end it. In one run of the script each, on a crowded machine, 250 tasks ended and 149 processes failed, against 205 and 181.
+The store sent 92 and 85 MB, which takes its link about as long as the run, and the slowest tasks took about 30 s. So the link is full, and calls probably run out of time in its queue. Nothing lets begun work go before new work.
+
 ## The test
 
 [`slow-link-to-store-jams-farm`](../../tests/bugs/hangs/slow-link-to-store-jams-farm.py) shows the errors on one machine, with 8 nodes, 256 processes and the store's link at 20 Mbit/s each way. It does not judge the rate.

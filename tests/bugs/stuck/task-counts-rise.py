@@ -2,7 +2,7 @@
 """A change makes one task of the main job cause more events. Each such rise looks harmless, and together they can halve the farm's speed.
 Right: none is above its figure here by more than a quarter. Lower a figure when its count falls. Raise one only with a reason in the journal."""
 from counts import *
-import json
+import json, statistics
 
 #: For each task. Unlike times, these repeat, since tasks take turns and so never meet in a frame.
 USUAL = {"kernel requests": 52, "calls": 15.3, "lock requests": 8.7, "commits": 5.6, "disk requests": 18.4, "reads of /proc": 24}
@@ -59,7 +59,7 @@ def main() -> bool:
         print(f"{name}: {count:.1f}, usually {USUAL[name]}")
     crowded = [count_crowded_frame(f"frame{number}") for number in range(FRAMES)]
     print("lock requests for a crowded tile:", *map(round, crowded), "at most", CROWDED_LIMIT)
-    return min(crowded) > CROWDED_LIMIT or any(count > USUAL[name] * MARGIN for name, count in least.items())
+    return statistics.median(crowded) > CROWDED_LIMIT or any(count > USUAL[name] * MARGIN for name, count in least.items())
 
 
 M[:] = [f"{DIR}/mnt/{node}" for node in range(8)]

@@ -83,6 +83,8 @@ pub struct Kernel {
     pub(crate) hides_calls: Cell<bool>,
     /// No shortage of memory drops a name or an inode.
     pub(crate) keeps_names: Cell<bool>,
+    /// Nor a page.
+    pub(crate) keeps_pages: Cell<bool>,
     /// Woken whenever the daemon has failed a write of dirty pages.
     pub(crate) stores_lost: Notify,
 }
@@ -119,6 +121,7 @@ impl Kernel {
             }),
             hides_calls: Cell::new(false),
             keeps_names: Cell::new(false),
+            keeps_pages: Cell::new(false),
             stores_lost: Notify::new(),
         });
         let root = Stat { inode: abi::ROOT_NODE, mode: libc::S_IFDIR, links: 1, ..Stat::default() };
@@ -166,7 +169,7 @@ impl Kernel {
         }
         for inode in self.cached_inodes() {
             thread.start_writeback(&inode, 0..u64::MAX).await;
-            inode.pages.reclaim(|| world.dice.one_in(3));
+            inode.pages.reclaim(|| world.dice.one_in(3) && !self.keeps_pages.get());
         }
     }
 

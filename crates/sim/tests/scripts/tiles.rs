@@ -321,6 +321,8 @@ fn a_painter_that_stays_shares_its_spans_soon_and_keeps_its_page() {
 #[test]
 fn a_page_belongs_to_the_nearest_fault_at_or_before_it() {
     play_neighbours(async |frame, [first, second]| {
+        // A window that a shortage of memory has cut down to one page looks like a fault there.
+        [first, second].into_iter().for_each(|node| frame.stage.keep_pages(node));
         let painter = frame.paint(first, 200 * PAGE).await;
         let neighbour = frame.paint(second, 208 * PAGE + 8).await;
         world().sleep(Duration::from_millis(100)).await;
