@@ -70,7 +70,7 @@ It was not timed by itself. It did not end [the jam on a slow link](bugs/slow-li
 
 ## Figures
 
-3a9bede9 and da238efb ran in turn, three times each, on 32 AMD cores. Both were release builds whose guide was not renewed. Every answer was right, and no call failed.
+3a9bede9 and da238efb ran in turn, three times each, on 32 AMD cores. Both were release builds whose guide was not renewed. Every answer was right, and no call failed. In the old build's first round, the loads never began 4,505 and 1,255 of their tasks.
 
 | 96 nodes, at the peak | Before | With runs |
 |---|---|---|
