@@ -131,7 +131,7 @@ let t = glockworks_runtime::now();            if let Err(error) = self.commit_an
     }
 
     async fn commit(&mut self) -> Result<(), DiskError> {
-        let storage = self.storage;
+        let (storage, began) = (self.storage, glockworks_runtime::now());
         let mut record = RecordBuilder::new();
         self.copied.drain(..).for_each(|address| record.forget(address));
         let mut placing = self.background_placements();
@@ -187,6 +187,7 @@ let t = glockworks_runtime::now();            if let Err(error) = self.commit_an
             self.disk.write_in_steps(Steps { first: third, is_stream, ..Steps::default() }).await?;
         }
 
+        storage.commit_time.update(|earlier| began.elapsed().max(earlier * 3 / 4));
         storage.buffer.borrow_mut().note_written();
         let mut cache = storage.cache.borrow_mut();
         placing.into_iter().for_each(|address| cache.note_placed(address));

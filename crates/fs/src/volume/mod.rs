@@ -131,6 +131,7 @@ pub(crate) struct Storage {
     /// See [`Self::ride_along`].
     is_riding_along: Cell<bool>,
     quickest_load: Cell<Option<Duration>>,
+    commit_time: Cell<Duration>,
     data_reads: Queue,
     pub(crate) summing: Summing,
     pub(crate) onlooker: OnceCell<Onlooker>,
@@ -155,6 +156,7 @@ impl Storage {
             stopped: Cell::new(false),
             is_riding_along: Cell::new(false),
             quickest_load: Cell::default(),
+            commit_time: Cell::default(),
             data_reads: Queue::default(),
             summing: Summing::default(),
             onlooker: OnceCell::new(),
@@ -163,6 +165,11 @@ impl Storage {
 
     pub(crate) fn latest_geometry(&self) -> Geometry {
         self.latest_geometry.get()
+    }
+
+    /// About the longest that one of the last few commits has taken.
+    pub(crate) fn commit_time(&self) -> Duration {
+        self.commit_time.get()
     }
 
     /// The least that a block has taken to come from the disk. Unlike a mean, this does not rise

@@ -90,7 +90,7 @@ impl World {
         let piece = Piece { offset, data: vec![byte].into(), caller, serial };
         host.uncommitted.record([piece], self.disk.len() as u64);
         if offset + 1 < host.file.len() as u64
-            || !host.uncommitted.admit(offset + 1, self.disk.len() as u64)
+            || !host.uncommitted.admit(offset + 1, self.disk.len() as u64, Duration::ZERO)
         {
             self.disk = host.file.clone();
         }

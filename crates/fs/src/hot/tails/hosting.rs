@@ -129,9 +129,10 @@ impl Site<'_> {
         sender: Incarnation,
         end: u64,
     ) -> bool {
-        let is_admitted = deferred.tails.keepers.has_durably(sender, &self.hosts.node.storage)
-            && deferred.tails.uncommitted.borrow_mut().admit(end, self.durable_size());
-        if is_admitted && !deferred.tails.is_confirming.replace(true) {
+        let (storage, tails) = (&self.hosts.node.storage, &deferred.tails);
+        let is_admitted = tails.keepers.has_durably(sender, storage)
+            && tails.uncommitted.borrow_mut().admit(end, self.durable_size(), storage.commit_time());
+        if is_admitted && !tails.is_confirming.replace(true) {
             self.start_confirming(deferred);
         }
         is_admitted

@@ -21,6 +21,7 @@ mod keepers;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bytes::Bytes;
 use glockworks_cluster::{Incarnation, Tenure};
@@ -32,12 +33,16 @@ use super::Serial;
 use crate::signal::Signal;
 use crate::volume::file::SIZE_MAX;
 
-/// Each early answer carries up to this much.
+/// Each early answer carries up to this much, if commits are quick.
 const MOST_PIECES: usize = 64;
 const MOST_BYTES: usize = 16 << 10;
 const LONGEST_PIECE: usize = 4096;
 /// A commit is asked for when the tail has this share of that, so that it is over before the tail is full.
 const RIPE_SHARE: usize = 4;
+/// An append stays in the tail during two commits, so slower ones need a longer tail for the same rate.
+/// It has that much room for each of these in a commit's time, which is enough for 4,000 lines a second.
+const QUICK_COMMIT: Duration = Duration::from_millis(8);
+const MOST_STRETCH: usize = 4;
 
 /// One node's part in one hot file's tails.
 #[derive(Default)]
@@ -143,13 +148,14 @@ impl Uncommitted {
     }
 
     /// Returns whether the append that ends at `size` may be answered early.
-    fn admit(&mut self, size: u64, durable_size: u64) -> bool {
+    fn admit(&mut self, size: u64, durable_size: u64, commit_time: Duration) -> bool {
         self.tail.drop_up_to(durable_size);
+        let stretch = (commit_time.div_duration_f64(QUICK_COMMIT).ceil() as usize).clamp(1, MOST_STRETCH);
         let mut end = durable_size;
-        for piece in self.tail.pieces.iter().take(MOST_PIECES) {
+        for piece in self.tail.pieces.iter().take(stretch * MOST_PIECES) {
             end = if piece.offset == end && end < size { piece.end() } else { break };
         }
-        let is_fit = end == size && (1..=MOST_BYTES as u64).contains(&(end - durable_size));
+        let is_fit = end == size && (1..=(stretch * MOST_BYTES) as u64).contains(&(end - durable_size));
         if is_fit {
             self.greatest_end = self.greatest_end.max(size);
         }
