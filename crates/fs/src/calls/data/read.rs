@@ -163,11 +163,17 @@ impl Data {
         offset: u64,
         length: u32,
     ) -> Attempt<Bytes> {
-        if held.is_deferred() && length <= HOSTED_READ_BYTES_MAX {
-            return Ok(answer!(
-                Bytes,
-                self.hosts.perform(held, Work::Read { offset, length }).await?
-            ));
+        // A log's follower offers a large buffer for the few lines that are new.
+        let hosted = length.min(HOSTED_READ_BYTES_MAX);
+        let may_be_short = |it: Rc<Deferred>| {
+            it.last_seen.greatest_heard_of().saturating_sub(offset) < hosted.into()
+        };
+        if held.deferred().is_some_and(|it| length == hosted || may_be_short(it)) {
+            let work = Work::Read { offset, length: hosted };
+            let data = answer!(Bytes, self.hosts.perform(held, work).await?);
+            if length == hosted || data.len() < hosted as usize {
+                return Ok(data);
+            }
         }
         let _pages =
             self.hosts.lock_pages(held, pages_of(offset, length as usize), Mode::Shared).await?;
