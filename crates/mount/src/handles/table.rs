@@ -434,6 +434,10 @@ impl Handles {
         self.files.get(&inode).is_some_and(|file| !file.stacked.is_empty())
     }
 
+    pub fn only_reads(&self, handle: u64) -> bool {
+        self.handles.get(&handle).is_some_and(|handle| handle.access == Access::Read)
+    }
+
     pub fn can_map(&self, handle: u64) -> bool {
         self.handles.get(&handle).is_some_and(|handle| handle.access == Access::Both)
     }

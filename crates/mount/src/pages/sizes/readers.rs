@@ -8,12 +8,16 @@
 //!
 //! Such a read sends no request, and any thread can have been handed a descriptor. So all of the
 //! machine's threads count as readers.
+//!
+//! That wait, and the handoff of the page's lock, hold up every node's appends. So the reader of a log
+//! that goes on growing then rests, much as a lock has its minimum hold.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use glockworks_fs::interface::InodeId;
 use glockworks_machine::stretches::{Stretch, TurnAtStacks};
-use glockworks_runtime::spawn;
+use glockworks_runtime::{Instant, now, sleep_until, spawn};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
@@ -23,6 +27,10 @@ use crate::callers::watches::Caller;
 /// Stands for all of the machine's threads, among those that are awaited. No thread has this number.
 const EVERYONE: u32 = u32::MAX;
 const READING: &[&str] = &["read", "seek", "splice", "filemap_"];
+/// Stands for the part of the cost that this node cannot time: the way of the page's lock there and back.
+const LOCKS_HANDOFF: Duration = Duration::from_millis(3);
+const REST_PER_COST: u32 = 8;
+const LONGEST_REST: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Readers {
@@ -37,6 +45,8 @@ pub(super) struct CachedReads {
     handles: usize,
     /// Where the file may end in any last page that a reader may have.
     ends: Option<RangeInclusive<u64>>,
+    /// When the last wait for readers ended, and what their page had cost the growth.
+    last_outwaited: Option<(Instant, Duration)>,
 }
 
 impl CachedReads {
@@ -98,9 +108,30 @@ impl SizeCache {
     /// when the kernel may be told.
     pub async fn outwait_readers(&self, inode: InodeId, size: u64) {
         if let Some(ends) = self.cached_reads(inode, |it| it.ends_before(size)).flatten() {
+            let began = now();
             let _dropped =
                 self.next_run(Caller { thread: EVERYONE, inode, may_block: false }).await;
-            self.cached_reads(inode, |it| it.note_outwaited(ends, size));
+            self.cached_reads(inode, |it| {
+                it.note_outwaited(ends, size);
+                it.last_outwaited = Some((now(), began.elapsed() + LOCKS_HANDOFF));
+            });
+        }
+    }
+
+    /// For a `read` of a hot file, before it has locked any page. It ends early if the file stops growing.
+    pub async fn let_growth_go_first(&self, inode: InodeId) {
+        let Some((since, cost)) = self.cached_reads(inode, |it| it.last_outwaited).flatten() else {
+            return;
+        };
+        let end = since + (REST_PER_COST * cost).min(LONGEST_REST);
+        let (mut size, mut next_look) = (None, since + cost);
+        while now() < end {
+            let latest = self.size_bounds(inode).ceiling;
+            if size.replace(latest) == Some(latest) {
+                return;
+            }
+            sleep_until(next_look.min(end)).await;
+            next_look = now() + cost;
         }
     }
 
