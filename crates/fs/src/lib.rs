@@ -32,7 +32,6 @@ mod setback;
 mod settings;
 mod signal;
 mod volume;
-pub mod trace;
 
 pub use filesystem::{Filesystem, JournalRecovery, StartError};
 pub use node::backing::usable_headroom;

@@ -46,12 +46,12 @@ impl Site<'_> {
         let inode = self.inode();
         let mut followers = self.followers.take();
         self.only_appends.set(true);
-let t = now();        let _alone = match self.deferred() {
+        let _alone = match self.deferred() {
             Some(deferred) => Some(self.step_aside_for(deferred.appending.lock()).await?),
             None => None,
         };
-crate::trace::since("3 alone", t);        loop {
- let t = now();           let offset =
+        loop {
+            let offset =
                 self.inspect(View::Current, |at| regular_file(at, inode)).await?.size.get();
             let all = || followers.iter().map(|it| &it.data[..]).chain([&data[..]]);
             let whole: Bytes = if followers.is_empty() {
@@ -61,7 +61,7 @@ crate::trace::since("3 alone", t);        loop {
             };
             let own_offset = offset + (whole.len() - data.len()) as u64;
             let pages = pages_of(offset, whole.len());
-            let _pages = self.take_pages(pages.clone(), Mode::Exclusive).await?;crate::trace::since("4 pages", t);
+            let _pages = self.take_pages(pages.clone(), Mode::Exclusive).await?;
             let segment = Segment {
                 offset,
                 data: whole,

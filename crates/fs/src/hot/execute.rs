@@ -387,7 +387,7 @@ impl<'a> Site<'a> {
         let done = loop {
             let done = self.hosts.node.transact(&mut checked).await;
             let Some(size) = untold.take() else { break done };
-let t = now();            Box::pin(_proposal.insert(self.propose(size)).tell_readers()).await;crate::trace::since("5 telling", t);
+            Box::pin(_proposal.insert(self.propose(size)).tell_readers()).await;
         };
         self.rest_on_all_changes();
         if let Some(deferred) = self.deferred().filter(|_| !self.only_appends.get()) {

@@ -36,20 +36,16 @@ impl Hosts {
             return Err(Setback::NotHost);
         };
         let (until, mut followers) = (Instant::from_nanoseconds(until), Vec::new());
-        let t = now();
         match deferred.gathering.join(caller, until, work) {
             Part::Alone => {}
             Part::Leader => {
                 let (storage, watchers) = (&self.node.storage, self.sizes.watchers(&state));
                 followers =
                     deferred.gathering.gather(storage, &deferred.appending, &watchers).await;
-crate::trace::since("1 gather", t);crate::trace::value("group", followers.len() as f64 + 1.0);
             }
             Part::Follower(placed) => {
                 if let Ok((answer, commit)) = placed.await {
-let t = crate::trace::since("f placed", t);crate::trace::value("f is late", f64::from(u8::from(commit > 0)));
                     self.node.storage.commit_through(commit).await?;
-crate::trace::since("f commit", t);
                     self.node.confirm_lease().await;
                     return Ok(answer);
                 }
@@ -100,8 +96,7 @@ crate::trace::since("f commit", t);
             site.followers.set(followers);
             site.execute(work).await
         };
-        let t = now();let outcome = outcome.await; let app = matches!(work, Work::Append{..});
-let t = crate::trace::since(match work { Work::Append{..} => "2 execute", Work::Read{..} => "x read", Work::Describe => "x describe", Work::Watch(_) => "x watch", Work::Commit => "x commit", _ => "x other" }, t);
+        let outcome = outcome.await;
         let (shown, followers) = (site.size_shown.take(), site.followers.take());
         site.leave();
         let grown = shown.as_ref().filter(|_| work.may_grow_file());
@@ -138,7 +133,6 @@ let t = crate::trace::since(match work { Work::Append{..} => "2 execute", Work::
         if !(may_be_early || is_borne && untold().is_none()) {
             storage.commit_through(commit).await?;
         }
-let t = crate::trace::since(if app {"6 commit"} else {"y commit"}, t);
         if let Some((watchers, size)) = untold() {
             self.sizes.tell_watchers(state.id, watchers, *size, Whom::Readers).await;
         }
@@ -158,9 +152,8 @@ let t = crate::trace::since(if app {"6 commit"} else {"y commit"}, t);
         if let Some(&own) = commits.first() {
             storage.commit_through(own).await?;
         }
-let t = crate::trace::since(if app {"7 untold+own"} else {"y untold"}, t);
         if let Some(racer) = racer {
-            racer.finish(deferred.gathering.has_leader()).await?;crate::trace::since("8 racer", t);
+            racer.finish(deferred.gathering.has_leader()).await?;
             self.node.confirm_lease().await;
         }
         appended.first().map_or(outcome, |own| Ok(answer(own)))

@@ -362,7 +362,7 @@ impl Sizes {
                 self.follow_growth(to, growth).await
             } else {
                 let gone = Word { interest: Interest::Nothing, number: u64::MAX };
-let t = now(); let r = watchers.is_a_reader(to);               let answer = self.peers.tell(to, inode, Message::Grown(growth)).await;crate::trace::since(if r {"t reader"} else {"t appender"}, t);
+                let answer = self.peers.tell(to, inode, Message::Grown(growth)).await;
                 if answer.is_none() && watchers.is_a_reader(to) {
                     Box::pin(self.locks.outwait_kernel(to, inode)).await;
                 }
@@ -425,7 +425,7 @@ let t = now(); let r = watchers.is_a_reader(to);               let answer = self
         }
         if word.interest > Interest::Nothing {
             state.note_told(size);
-let t = now();            self.locks.upper.follow_growth(inode, size).await;crate::trace::since("r raise", t);
+            self.locks.upper.follow_growth(inode, size).await;
         }
         word
     }

@@ -85,9 +85,9 @@ impl<'a> Committer<'a> {
             // Lets the other requests that arrived in this turn of the event loop join in.
             glockworks_runtime::yield_now().await;
             let emptying = self.storage.demand.borrow().emptying;
-let t = glockworks_runtime::now();            if let Err(error) = self.commit_and_move_tail().await {
+            if let Err(error) = self.commit_and_move_tail().await {
                 return error;
-            }crate::trace::since("commit", t);
+            }
             if emptying {
                 if let Err(error) = self.empty_for_good().await {
                     return error;
