@@ -6,6 +6,7 @@ mod audiences;
 mod bad_links;
 mod births;
 mod bridges;
+mod busy_logs;
 mod claims;
 mod contention;
 mod crashes;
