@@ -131,7 +131,11 @@ impl Site<'_> {
     ) -> bool {
         let (storage, tails) = (&self.hosts.node.storage, &deferred.tails);
         let is_admitted = tails.keepers.has_durably(sender, storage)
-            && tails.uncommitted.borrow_mut().admit(end, self.durable_size(), storage.commit_time());
+            && tails.uncommitted.borrow_mut().admit(
+                end,
+                self.durable_size(),
+                storage.commit_time(),
+            );
         if is_admitted && !tails.is_confirming.replace(true) {
             self.start_confirming(deferred);
         }

@@ -150,12 +150,14 @@ impl Uncommitted {
     /// Returns whether the append that ends at `size` may be answered early.
     fn admit(&mut self, size: u64, durable_size: u64, commit_time: Duration) -> bool {
         self.tail.drop_up_to(durable_size);
-        let stretch = (commit_time.div_duration_f64(QUICK_COMMIT).ceil() as usize).clamp(1, MOST_STRETCH);
+        let stretch =
+            (commit_time.div_duration_f64(QUICK_COMMIT).ceil() as usize).clamp(1, MOST_STRETCH);
         let mut end = durable_size;
         for piece in self.tail.pieces.iter().take(stretch * MOST_PIECES) {
             end = if piece.offset == end && end < size { piece.end() } else { break };
         }
-        let is_fit = end == size && (1..=(stretch * MOST_BYTES) as u64).contains(&(end - durable_size));
+        let is_fit =
+            end == size && (1..=(stretch * MOST_BYTES) as u64).contains(&(end - durable_size));
         if is_fit {
             self.greatest_end = self.greatest_end.max(size);
         }
