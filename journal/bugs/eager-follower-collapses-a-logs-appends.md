@@ -1,0 +1,41 @@
++++
+status = "fixed"
++++
+
+# One eager reader cut a log's appends ninetyfold
+
+## How it showed
+
+A model, as a tester, had three nodes append to a log, and a fourth read what was new every millisecond. Appends fell from 27,000 a second to 300, with a callback for every second line.
+
+## The cause
+
+The reader took the log's last page, and had asked for it again before the next group of appends. That had two forms.
+
+- **It had opened the log while that was quiet,** and so read through the page cache. In a trace each group waited 2.4 ms for the page's lock, and 2.4 for the telling, in which the reader's node [outwaits its threads](../readers-of-a-growing-file.md).
+- **It read directly, with a large buffer.** The host did only reads of up to 64 KiB, so this one locked every page that the buffer could have held. The tester had not seen this one.
+
+## The fix
+
+- After growth has had to wait for a node's cached readers, the next `read` there rests for eight times that cost, and at most 100 ms (`mount::pages::sizes::readers`). It goes on as soon as the file has stood still for one such cost. It rests in its request for attributes, where it holds no page.
+- A long direct read goes to the host if less than 64 KiB is known to be left. Only if it gets that much does it lock its pages.
+
+A minimum hold at the host was the other way. The reader's fill would then wait with its page locked, and each telling meanwhile would leave a thread blocked on that page. It was not built.
+
+| On four cores of a crowded machine, one run each | Before | After |
+|---|---|---|
+| Cached: callbacks for a line; appends a second | 0.51; 250 | 0.055; 2,186 |
+| Direct | 0.29; 2,299 | 0.002; 2,580 |
+| No reader: appends a second | 7,304 | 4,981 |
+
+## The test
+
+[`eager-follower-collapses-a-logs-appends`](../../tests/bugs/stuck/eager-follower-collapses-a-logs-appends.py) counts the callbacks of both.
+
+## The cost
+
+A cached follower of a busy log sees its lines up to 100 ms later, and of a quiet one a few milliseconds. What it reads is as new as ever. A task has no more events.
+
+## What is left
+
+Each group is still told to each reader, which halves the rate of three appenders. A follower that uses a mapping, `sendfile` or asynchronous reads may ask for no attributes, and then does not rest.
