@@ -33,6 +33,8 @@ The rows with the queue are of the third second. Before, the queue was always fu
 An append stays in [the tail](a-tail-with-each-answer.md) during the commit under way and its own. At 2,000 a second and 20 ms each, that is 80 appends, and a group adds 30. The tail held 64.
 Those that wait are then answered together, and come back as one group, which overflows it again. With the disk as near as the nodes, 2% waited, and the median was 38.
 
+On real mounts, 32 nodes offered 800 lines a second, with the store's answers 80 ms late and no reader. With 0.7.0, 40% of the appends took over 60 ms, and 490 a second were done. Now 6% did, and all were done. Each is one run.
+
 ## Options
 
 | Option | Verdict |

@@ -25,6 +25,8 @@ One that finds the lock here and called back waits for the node's next turn, so 
 
 None of those was built. On 48 nodes an overwrite went from 80 to 92 calls, in three runs, to 2.7.
 
+**My first version slowed `exec 9>lock; flock 9`,** whose file stays open and is never written. A burst from 24 nodes took 24 ms for each, against 5.5. So a turn on an empty file is 2 ms, and one that is hot too is left to its host.
+
 ## The test
 
 [`overwrites-cost-grows-with-nodes`](../../tests/bugs/stuck/overwrites-cost-grows-with-nodes.py) counts the calls.
@@ -32,7 +34,7 @@ None of those was built. On 48 nodes an overwrite went from 80 to 92 calls, in t
 ## The cost
 
 An open for writing only, without `O_APPEND`, reads `/proc` once unless the lock is here and unwanted. A task makes no such open.
-Programs that all truncate one file and then leave it open take 20 ms each, so the last of 96 nodes starts 2 s late.
+Programs that all find data in one file, truncate it and leave it open take 20 ms each, so the last of 96 nodes starts 2 s late.
 
 ## What is left
 
