@@ -91,6 +91,14 @@ pub(crate) fn start_serving(reaper: &Rc<Reaper>) {
                 (Some(reaper), Ok(Message::Count(orphans))) => {
                     return encode(&reaper.answer_census(orphans).await);
                 }
+                (Some(reaper), Ok(Message::CountAndKeepStill)) => {
+                    let count = reaper.answer_census(Vec::new()).await;
+                    return encode(&(count, reaper.node.stillness.promise(caller)));
+                }
+                (Some(reaper), Ok(Message::Stirred)) => {
+                    reaper.hear_of_stirring(caller);
+                    return Bytes::new();
+                }
                 (Some(reaper), Ok(Message::CountAll(orphans))) => {
                     return encode(&Box::pin(reaper.count_for_another(orphans)).await);
                 }

@@ -91,6 +91,7 @@ impl Message<Work> {
                 orphans.iter().all(|&it| is_inode(it, geometry))
             }
             Self::ReadChunk(inode, bytes) => is_inode(*inode, geometry) && is_within_a_chunk(bytes),
+            Self::CountAndKeepStill | Self::Stirred => true,
             Self::Deputise(..) | Self::Reserve(..) => true,
             Self::Quotas(table) => table.fits(geometry),
             Self::Draw(_) | Self::Recount(_) => true,

@@ -5,6 +5,7 @@ mod damage;
 pub(crate) mod features;
 pub(crate) mod groups;
 mod inode_pool;
+pub(crate) mod stillness;
 mod survey;
 pub(crate) mod usage;
 mod values;
@@ -22,6 +23,7 @@ use glockworks_format::Geometry;
 use glockworks_runtime::{Tasks, sleep, yield_now};
 
 use self::inode_pool::InodePool;
+use self::stillness::{Promise, Stillness};
 use self::usage::OthersUsage;
 use crate::Settings;
 use crate::interface::{DueOpen, Error, InodeId, Result};
@@ -42,6 +44,7 @@ pub(crate) struct Node {
     pub(crate) storage: Storage,
     pub(crate) space: Space,
     pub(crate) tasks: Tasks,
+    pub(crate) stillness: Stillness,
     pool: InodePool,
     others_usage: RefCell<OthersUsage>,
     /// Those whose damage has just been logged.
@@ -63,6 +66,8 @@ pub(crate) trait Remedies {
     fn recall_claims(self: Rc<Self>, directory: InodeId, slot: Option<u32>) -> Remedy;
     /// For [`Want::Allowance`].
     fn draw_allowance(self: Rc<Self>, budget: Budget, growth: i64, search: Search) -> Remedy;
+    /// Ends when its holder no longer counts on the promise.
+    fn end_promise(self: Rc<Self>, promise: Promise) -> Remedy;
 }
 
 #[derive(Default)]
@@ -86,6 +91,7 @@ impl Node {
             space: Space::new(&geometry, member.slot()),
             member,
             tasks: Tasks::default(),
+            stillness: Stillness::default(),
             pool: InodePool::new(),
             others_usage: RefCell::default(),
             reported_files: RefCell::default(),
@@ -233,6 +239,11 @@ impl Node {
             self.storage.share_the_thread().await;
             if changes {
                 self.storage.admit().await?;
+                if let Some(promise) = self.stillness.stir() {
+                    self.remedies()?.end_promise(promise).await?;
+                    self.stillness.note_ended(promise);
+                    continue;
+                }
             }
             let attempt = |change: &mut Transaction| {
                 change.zeroed_pages = zeroed_pages.clone();

@@ -9,7 +9,7 @@ use glockworks_cluster::{CallError, Incarnation, Tenure};
 use glockworks_format::counts::Account;
 use glockworks_format::quotas::Table;
 use glockworks_lock::claims::{Claimant, NameKey, SplitId};
-use glockworks_runtime::sleep;
+use glockworks_runtime::{sleep, sleep_until, timeout_at};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,7 @@ use super::Peers;
 use super::allowances::{Draw, Recount};
 use super::watchers::Word;
 use crate::interface::{InodeId, MovedDirectory};
+use crate::node::stillness::Promise;
 use crate::volume::file::SIZE_MAX;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -82,6 +83,11 @@ pub(crate) enum Message<W> {
     Unwalked(Account, InodeId),
     /// As `Shrunk`, for a size that was told and that the file never had. From level 16.
     TakenBack(InodeId),
+    /// As `Count` with no orphans, from the elder. The answer also says whether the node promises to keep
+    /// [still](crate::node::stillness). From level 17.
+    CountAndKeepStill,
+    /// For the holder of such a promise. Its answer is empty.
+    Stirred,
 }
 
 impl<W: Serialize> Message<W> {
@@ -122,6 +128,14 @@ pub(crate) struct Recall {
 }
 
 impl Peers {
+    /// Ends when the holder has heard, or the promise has run out.
+    pub(crate) async fn tell_of_stirring(&self, Promise { holder, end }: Promise) {
+        let told = self.node.member.call_until_gone(None, holder, Message::<()>::Stirred.encode());
+        if !matches!(timeout_at(end, told).await, Ok(Ok(_))) {
+            sleep_until(end).await;
+        }
+    }
+
     /// Returns the answer, unless `to` has gone. A node that is marked dead can answer from its
     /// caches until its lease has run out, which is certain only once it has been replayed.
     pub(crate) async fn tell<T: DeserializeOwned>(

@@ -7,6 +7,7 @@ mod bad_links;
 mod births;
 mod bridges;
 mod busy_logs;
+mod censuses;
 mod claims;
 mod contention;
 mod crashes;

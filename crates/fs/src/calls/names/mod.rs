@@ -28,6 +28,7 @@ use crate::coherence::Locks;
 use crate::hot::Hosts;
 use crate::interface::InodeId;
 use crate::node::Node;
+use crate::node::stillness::Promise;
 use crate::node::{Remedies, Remedy};
 use crate::peers::Peers;
 use crate::peers::allowances::draw;
@@ -102,5 +103,12 @@ impl Remedies for Names {
 
     fn recall_claims(self: Rc<Self>, directory: InodeId, slot: Option<u32>) -> Remedy {
         Box::pin(async move { self.hosts.claims.recaller.meet(&self.hosts, directory, slot).await })
+    }
+
+    fn end_promise(self: Rc<Self>, promise: Promise) -> Remedy {
+        Box::pin(async move {
+            self.peers.tell_of_stirring(promise).await;
+            Ok(())
+        })
     }
 }

@@ -7,6 +7,9 @@
 //! In a large farm the elder takes the census for all. So however many nodes run `df`, the farm pays
 //! for one, and a node that asks needs one call and one connection. It asks for itself only those
 //! that the elder has not heard from, since the fault may be the elder's.
+//!
+//! The elder does not ask a node that has promised to keep [still](crate::node::stillness), so idle nodes
+//! add nothing to a call. Only a question about orphans must go to all.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -15,19 +18,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use glockworks_cluster::Incarnation;
-use glockworks_net::LEVEL_OF_0_7;
+use glockworks_net::{LEVEL_OF_0_7, LEVEL_OF_0_8};
 use glockworks_runtime::{Instant, now, sleep_until, timeout, timeout_at};
 use serde::{Deserialize, Serialize};
 
 use super::Reaper;
 use crate::interface::{InodeId, Usage};
+use crate::node::stillness::TRUSTED_TERM;
 use crate::node::usage::Counts;
 use crate::peers::messages::Message;
 use crate::setback::Attempt;
 use crate::volume::{Transaction, View};
 
-/// So a node sends at most 2,000 questions a second, and gets as many if every node does.
-const PAUSE_FOR_EACH_NODE: Duration = Duration::from_micros(500);
+/// So a node sends or serves at most 2,000 questions a second, apart from those that bring a promise.
+const PAUSE_FOR_A_QUESTION: Duration = Duration::from_micros(500);
 const PATIENCE: Duration = Duration::from_secs(1);
 /// With fewer other nodes, the elder would only add a round trip.
 const LARGE_FARM: usize = 12;
@@ -43,6 +47,16 @@ pub(crate) struct Census {
     /// With the time from which it counts as silent.
     unanswered: BTreeMap<Incarnation, (oneshot::Receiver<Bytes>, Instant)>,
 }
+
+impl Census {
+    fn charge(&mut self, questions: usize) {
+        self.not_before = self.not_before.max(now()) + PAUSE_FOR_A_QUESTION * questions as u32;
+    }
+}
+
+/// The counts of the nodes that keep still, each with the time until which it can be trusted. A node has
+/// `None` while it is being asked, since the news that it has stirred can overtake its promise.
+pub(crate) type StillNodes = BTreeMap<Incarnation, Option<(Count, Instant)>>;
 
 /// One node's answer.
 #[derive(Clone, Serialize, Deserialize)]
@@ -61,7 +75,7 @@ impl Reaper {
         if let Some((_, usage)) = census.latest.filter(|&(began, _)| began > asked) {
             return Ok(usage);
         }
-        let began = self.await_turn(&mut census).await;
+        let began = self.await_turn(&census).await;
         let orphans = self.node.inspect(View::Current, |at| self.orphans_in_doubt(at)).await?;
         let (mut told, mut unused) = (Counts::new(), BTreeSet::from_iter(orphans.clone()));
         let mut counts = self.ask_elder(&mut census, &orphans).await.unwrap_or_default();
@@ -76,16 +90,11 @@ impl Reaper {
         Ok(usage)
     }
 
-    fn pause(&self) -> Duration {
-        PAUSE_FOR_EACH_NODE * self.peers.listeners().len() as u32
-    }
-
     /// Returns a number from when the census may begin.
-    async fn await_turn(&self, census: &mut Census) -> u64 {
+    async fn await_turn(&self, census: &Census) -> u64 {
         if now() < census.not_before {
             sleep_until(census.not_before).await;
         }
-        census.not_before = now() + self.pause();
         self.node.next_number()
     }
 
@@ -99,8 +108,10 @@ impl Reaper {
         }
         let question = Message::<()>::CountAll(orphans.to_vec()).encode();
         let mut answer = self.peers.tell_until_heard(elder, question, None);
-        // It may have to finish one census, and then take another.
-        let Ok(bytes) = timeout(2 * PATIENCE + self.pause(), &mut answer).await else {
+        census.charge(1);
+        // It may have to finish one census, pause for asking and serving every node, and take another.
+        let longest = 2 * (PATIENCE + PAUSE_FOR_A_QUESTION * listeners.len() as u32);
+        let Ok(bytes) = timeout(longest, &mut answer).await else {
             census.unanswered.insert(elder, (answer, now()));
             return None;
         };
@@ -119,12 +130,13 @@ impl Reaper {
         let asked = self.node.next_number();
         let mut census = self.census.lock().await;
         if census.latest_for_others.as_ref().is_none_or(|it| it.0 < asked) {
-            let began = self.await_turn(&mut census).await;
+            let began = self.await_turn(&census).await;
             let orphans = Vec::from_iter(self.others_orphans.take());
             let mut counts = self.ask_around(&mut census, orphans.clone(), &[]).await;
             counts.extend(self.answer_census(orphans).await);
             census.latest_for_others = Some((began, counts));
         }
+        census.charge(1);
         census.latest_for_others.as_ref().map(|it| it.1.clone())
     }
 
@@ -135,8 +147,7 @@ impl Reaper {
         orphans: Vec<InodeId>,
         known: &[Count],
     ) -> Vec<Count> {
-        let (question, unanswered) =
-            (Message::<()>::Count(orphans).encode(), &mut census.unanswered);
+        let unanswered = &mut census.unanswered;
         // A census that was abandoned leaves questions with nodes that are not silent at all.
         for (answer, end) in unanswered.values_mut() {
             if now() < *end && answer.try_recv() == Ok(None) {
@@ -148,15 +159,57 @@ impl Reaper {
         let (view, slots) =
             (self.node.member.view(), BTreeSet::from_iter(known.iter().map(|it| it.slot)));
         let is_known = |peer: &_| view.members[peer].slot.is_some_and(|it| slots.contains(&it));
+        let takes_promises = orphans.is_empty()
+            && view.level >= LEVEL_OF_0_8
+            && view.elder() == Some(self.node.member.incarnation())
+            && asked.len() >= LARGE_FARM;
         asked.retain(|peer| !unanswered.contains_key(peer) && !is_known(peer));
-        let (end, mut answers) = (now() + PATIENCE, Vec::new());
+        let (began, mut answers) = (now(), Vec::new());
+        let question = if takes_promises {
+            answers = self.take_out_the_still(&mut asked);
+            Message::<()>::CountAndKeepStill.encode()
+        } else {
+            Message::<()>::Count(orphans).encode()
+        };
+        let (end, mut promises) = (began + PATIENCE, 0);
         let ask = |&peer| (peer, (self.peers.tell_until_heard(peer, question.clone(), None), end));
         unanswered.extend(asked.iter().map(ask));
-        for (_, (answer, _)) in unanswered.iter_mut().filter(|(peer, _)| asked.contains(peer)) {
-            let bytes = timeout_at(end, answer).await.ok().and_then(Result::ok);
-            answers.extend(bytes.and_then(|it| postcard::from_bytes::<Option<Count>>(&it).ok()?));
+        // In advance, since this census may be abandoned.
+        census.charge(asked.len());
+        let awaited = census.unanswered.iter_mut().filter(|(peer, _)| asked.contains(peer));
+        for (peer, (answer, _)) in awaited {
+            let Ok(Ok(bytes)) = timeout_at(end, answer).await else { continue };
+            let Ok((Some(count), rest)) = postcard::take_from_bytes::<Option<Count>>(&bytes) else {
+                continue;
+            };
+            if rest == [u8::from(true)]
+                && let Some(entry) = self.still_nodes.borrow_mut().get_mut(peer)
+            {
+                *entry = Some((count.clone(), began + TRUSTED_TERM));
+                promises += 1;
+            }
+            answers.push(count);
+        }
+        if promises > 0 {
+            census.not_before = began + PAUSE_FOR_A_QUESTION * (asked.len() - promises) as u32;
         }
         answers
+    }
+
+    /// Returns their counts, and notes that the rest are being asked.
+    fn take_out_the_still(&self, asked: &mut Vec<Incarnation>) -> Vec<Count> {
+        let (mut still, mut counts) = (self.still_nodes.borrow_mut(), Vec::new());
+        still.retain(|_, entry| entry.as_ref().is_some_and(|(_, until)| now() < *until));
+        asked.retain(|&peer| {
+            let entry = still.entry(peer).or_default();
+            counts.extend(entry.as_ref().map(|(count, _)| count.clone()));
+            entry.is_none()
+        });
+        counts
+    }
+
+    pub(crate) fn hear_of_stirring(&self, from: Incarnation) {
+        self.still_nodes.borrow_mut().remove(&from);
     }
 
     pub(crate) async fn answer_census(self: &Rc<Self>, mut orphans: Vec<InodeId>) -> Option<Count> {

@@ -24,7 +24,7 @@ use futures::future::join3;
 use glockworks_format::BLOCK_BYTES;
 use glockworks_runtime::{now, sleep, timeout};
 
-use self::census::Census;
+use self::census::{Census, StillNodes};
 use self::orphans::OrphanTasks;
 use crate::coherence::Locks;
 use crate::hot::Hosts;
@@ -66,6 +66,7 @@ pub(crate) struct Reaper {
     census: tokio::sync::Mutex<Census>,
     /// What the next census for other nodes is to ask about.
     others_orphans: RefCell<BTreeSet<InodeId>>,
+    still_nodes: RefCell<StillNodes>,
     /// As caretaker. It sits out one round, in which every other node tries for the post.
     has_stepped_down: Cell<bool>,
     /// In the caretaker's present round.
@@ -84,6 +85,7 @@ impl Reaper {
             damaged_orphans: Default::default(),
             census: Default::default(),
             others_orphans: Default::default(),
+            still_nodes: Default::default(),
             has_stepped_down: Cell::new(false),
             has_failed: Cell::new(false),
         })
