@@ -14,7 +14,7 @@ The kernel opens a file before it truncates it. An open needs only a shared lock
 
 ## The fix
 
-They now queue before they are watchers. An open for writing only, whose caller is seen to have passed `O_TRUNC`, first takes the exclusive lock, as its truncate would. It keeps that until its close, or for 20 ms (`mount::session::opening`).
+They now queue before they are watchers. An open for writing only, whose caller is seen to have passed `O_TRUNC`, first takes the exclusive lock, as its truncate would. It keeps that until it closes or locks the file, or for 20 ms (`mount::session::opening`).
 One that finds the lock here and called back waits for the node's next turn, so no chain of programs can keep it. No rule of sizes has changed: a program that is not seen, or is too slow, is a watcher as before.
 
 | Option | Against it |
@@ -25,7 +25,8 @@ One that finds the lock here and called back waits for the node's next turn, so 
 
 None of those was built. On 48 nodes an overwrite went from 80 to 92 calls, in three runs, to 2.7.
 
-**My first version slowed `exec 9>lock; flock 9`,** whose file stays open and is never written. A burst from 24 nodes took 24 ms for each, against 5.5. So a turn on an empty file is 2 ms, and one that is hot too is left to its host.
+**My first version slowed `exec 9>lock; flock 9`,** whose file stays open and is never written. A burst from 24 nodes took 24 ms for each, against 5.5. I then cut a turn on an empty file to 2 ms, and left one that was hot too to its host (a079d387, 48b1681c).
+But an overwritten file is often empty, and two trials in five fell back to 70 calls. So a request for a file lock ends the turn instead.
 
 ## The test
 
@@ -34,7 +35,8 @@ None of those was built. On 48 nodes an overwrite went from 80 to 92 calls, in t
 ## The cost
 
 An open for writing only, without `O_APPEND`, reads `/proc` once unless the lock is here and unwanted. A task makes no such open.
-Programs that all find data in one file, truncate it and leave it open take 20 ms each, so the last of 96 nodes starts 2 s late.
+Programs that all truncate one file, and neither close nor lock it, take 20 ms each. So the last of 96 nodes starts 2 s late.
+A hot file that is empty used to be truncated by its host. Each such open is now a handoff.
 
 ## What is left
 
