@@ -447,6 +447,10 @@ impl Handles {
         self.handles.get(&handle).is_some_and(|handle| handle.access == Access::Read)
     }
 
+    pub fn can_write(&self, handle: u64) -> bool {
+        self.handles.get(&handle).is_some_and(|handle| handle.access != Access::Read)
+    }
+
     pub fn can_map(&self, handle: u64) -> bool {
         self.handles.get(&handle).is_some_and(|handle| handle.access == Access::Both)
     }
