@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
+use nix::sys::stat::{Mode, SFlag, mknod};
 
 use super::in_parallel;
 use super::measure::rounded;
@@ -18,6 +19,7 @@ const SHOTS_PER_SEQUENCE: u64 = 40;
 const SEQUENCES_PER_SHOW: u64 = 25;
 /// The kernel lets one create run in a folder at a time, so each thread fills its own.
 const THREADS_PER_MOUNT: usize = 4;
+const EMPTY_FILE: Mode = Mode::from_bits_truncate(0o666);
 
 /// A folder of numbered files.
 #[derive(Clone, Copy)]
@@ -114,7 +116,11 @@ impl Filler {
             fs::create_dir_all(&path)?;
             for number in 0..folder.files {
                 let name = format!("frame.{number:04}.{}", folder.extension);
-                File::create_new(path.join(name))?.write_all(&content)?;
+                match content.is_empty() {
+                    // It has no handle, whose `close` would wait for a commit.
+                    true => mknod(&path.join(name), SFlag::S_IFREG, EMPTY_FILE, 0)?,
+                    false => File::create_new(path.join(name))?.write_all(&content)?,
+                }
                 self.progress.inc(1);
             }
             File::open(&path)?.sync_all()

@@ -93,6 +93,10 @@ impl Session {
         }
     }
 
+    pub fn client(&self) -> &StoreClient {
+        &self.client
+    }
+
     pub fn memory(&self) -> &Memory {
         &self.client.memory
     }
@@ -251,6 +255,13 @@ impl Session {
             match self.connect().await {
                 Ok((next, attached)) => (stream, run) = (next, attached.witness),
                 Err(error) => {
+                    let error = match error {
+                        // The one that it had read may have been the old copy.
+                        DiskError::Replaced(_) if !self.memory().has_written.get() => {
+                            DiskError::Replaced(Refusal::DifferentDisk.to_string())
+                        }
+                        error => error,
+                    };
                     tracing::error!(%error, "giving up on the block store");
                     return self.step(|requests| requests.fail(error));
                 }

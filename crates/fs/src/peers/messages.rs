@@ -18,6 +18,7 @@ use super::allowances::{Draw, Recount};
 use super::watchers::Word;
 use crate::interface::{InodeId, MovedDirectory};
 use crate::node::stillness::Promise;
+use crate::volume::charges::Budget;
 use crate::volume::file::SIZE_MAX;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -83,6 +84,8 @@ pub(crate) enum Message<W> {
     Unwalked(Account, InodeId),
     /// As `Shrunk`, for a size that was told and that the file never had. From level 16.
     TakenBack(InodeId),
+    /// For a node that has promised pages room under this budget. Its answer is empty. From level 17.
+    CallInPromises(Budget),
     /// As `Count` with no orphans, from the elder. The answer also says whether the node promises to keep
     /// [still](crate::node::stillness). From level 17.
     CountAndKeepStill,

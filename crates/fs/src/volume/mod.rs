@@ -25,6 +25,7 @@ pub(crate) mod losses;
 pub(crate) mod opens;
 mod overwrites;
 mod patient;
+pub(crate) mod promises;
 pub(crate) mod reaping;
 pub(crate) mod shape;
 pub(crate) mod shortage;
@@ -131,6 +132,8 @@ pub(crate) struct Storage {
     /// See [`Self::ride_along`].
     is_riding_along: Cell<bool>,
     quickest_load: Cell<Option<Duration>>,
+    /// When the last record that the disk has taken was sent.
+    last_record: Cell<Option<Instant>>,
     commit_time: Cell<Duration>,
     data_reads: Queue,
     pub(crate) summing: Summing,
@@ -156,6 +159,7 @@ impl Storage {
             stopped: Cell::new(false),
             is_riding_along: Cell::new(false),
             quickest_load: Cell::default(),
+            last_record: Cell::default(),
             commit_time: Cell::default(),
             data_reads: Queue::default(),
             summing: Summing::default(),
@@ -282,6 +286,11 @@ impl Storage {
 
     pub(crate) fn is_durable(&self, commit: u64) -> bool {
         commit <= self.cache.borrow().durable()
+    }
+
+    /// Whether the disk has taken a commit that was sent no longer ago than this.
+    pub(crate) fn has_committed_within(&self, time: Duration) -> bool {
+        self.last_record.get().is_some_and(|sent| sent.elapsed() <= time)
     }
 
     pub(crate) async fn commit_through(&self, number: u64) -> Result<()> {

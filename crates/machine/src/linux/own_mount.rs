@@ -92,6 +92,11 @@ impl OwnMount {
         file
     }
 
+    /// The root as the operator has it mounted. Fails if the mount point is no longer ours.
+    pub fn at_the_mount_point(&self) -> io::Result<OwnedFd> {
+        self.approach(Place::find_mount_point)
+    }
+
     /// The kernel makes this wait for any `syncfs` that is under way.
     pub fn mounted_again(&self) -> io::Result<Root> {
         self.root(Place::mount_again)

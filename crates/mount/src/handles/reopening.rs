@@ -168,8 +168,12 @@ impl<F: Operations> OpenFiles<F> {
         }
         let file = self.cx.filesystem.open(Credentials::ROOT, inode, Rights::NONE).await?;
         self.pass_over_own_deaths(inode, file.losses);
-        // This needs requests to be served, which they may not be yet, so it must not be waited for.
+        // These need requests to be served, which they may not be yet, so they must not be waited for.
         drop(self.upper.follow_growth(inode, file.size));
+        // No truncate was told to a node that was out. A file that is only read has its end hidden.
+        if self.handles.borrow().is_writable(inode) {
+            drop(self.upper.review_size(inode));
+        }
         // Another node may have begun to run or to write the file meanwhile.
         let claimed = async {
             self.outwait_brief_writers(handle).await;
@@ -180,7 +184,11 @@ impl<F: Operations> OpenFiles<F> {
 
     /// Nothing says which inodes a mount or an `O_PATH` descriptor holds, but those outlast a pruning.
     async fn catch_up_on_the_rest(&self) {
-        let all = Vec::from_iter(self.metadata.protections.borrow().inodes());
+        // Each name that is cached in a directory keeps it, so directories come last.
+        let tree = &self.metadata.names.tree;
+        let mut all = Vec::from_iter(self.metadata.protections.borrow().inodes());
+        all.retain(|&inode| !tree.borrow().has(inode));
+        all.extend(tree.borrow_mut().begin_shedding());
         for some in all.chunks(REOPENED_AT_ONCE) {
             for &inode in some {
                 let _old_kernels_keep_it = self.gateway.machine.prune(self.gateway.node_of(inode));
