@@ -70,7 +70,7 @@ pub(crate) trait Remedies {
     /// For a treasurer that has promises of its own in the way.
     fn call_in_promises(self: Rc<Self>, budget: Budget) -> Remedy;
     /// Ends when its holder no longer counts on the promise.
-    fn end_promise(self: Rc<Self>, promise: Promise) -> Remedy;
+    fn end_stillness(self: Rc<Self>, promise: Promise) -> Remedy;
 }
 
 #[derive(Default)]
@@ -248,7 +248,7 @@ impl Node {
             if changes {
                 self.storage.admit().await?;
                 if let Some(promise) = self.stillness.stir() {
-                    self.remedies()?.end_promise(promise).await?;
+                    self.remedies()?.end_stillness(promise).await?;
                     self.stillness.note_ended(promise);
                     continue;
                 }

@@ -7,7 +7,7 @@ use futures::future::{join, join_all};
 use glockworks_cluster::{Kind, LockId};
 use glockworks_runtime::timeout;
 use glockworks_sim::devices::{Flaw, Host};
-use glockworks_sim::farm::Farm;
+use glockworks_sim::farm::{Farm, Fault};
 use glockworks_sim::files::call;
 use glockworks_sim::files::races::Stage;
 use glockworks_sim::files::{Shape, Simulation, Upper, Volume};
@@ -137,5 +137,32 @@ fn a_tail_that_slow_commits_have_made_long_is_put_back_whole() {
         farm.episode(vec![host.host], true, crash).await;
         join(one.does(call::Call::Sync(log)), other.does(call::Call::Sync(log))).await;
         assert!(other.read(log).await[3..] == lines.concat(), "a line is lost or has moved");
+    });
+}
+
+/// The host does such a read only if it ends within its first 64 KiB.
+#[test]
+fn a_read_with_a_large_buffer_gets_all_of_a_log_whether_or_not_an_appender_has_died() {
+    tell(ROOMY, async |simulation, [one, other, reader]| {
+        let (log, mut all) = (one.make_file("log", bytes(0, 1)).await, vec![0]);
+        heat(log, [&one, &other]).await;
+        let check = async |all: &[u8], from: usize| {
+            let read = call::Call::Read { inode: log, bytes: from as u64..1 << 20, cached: false };
+            assert!(reader.does(read).await.data() == all[from..], "from {from} of {}", all.len());
+        };
+        for (line, length) in (1..).zip([100, (64 << 10) - 1, 64 << 10, 70_000, 100]) {
+            let from = all.len();
+            [&one, &other][line as usize % 2].append(log, bytes(line, length)).await.unwrap();
+            all.extend(bytes(line, length));
+            check(&all, from).await;
+        }
+        other.does(call::Call::Sync(log)).await;
+        one.does(call::Call::Sync(log)).await;
+        let crash = simulation.farm.suffer(Fault::Kill(one.host), Duration::ZERO);
+        join(crash, async {
+            check(&all, all.len() - 100).await;
+            check(&all, 0).await;
+        })
+        .await;
     });
 }

@@ -86,8 +86,8 @@ impl Record {
         self.appends.borrow_mut().insert(word, append);
     }
 
-    async fn look(&self, (stage, actor, life): (&Stage, &Actor, &Rc<Life>), is_mapped: bool) {
-        let (dice, began) = (&world().dice, world().now());
+    async fn look(&self, user: (&Stage, &Actor, &Rc<Life>), is_mapped: bool) {
+        let dice = &world().dice;
         let index = (self.frontier.get() + dice.pick(&[0, 0, 1, 1, 2, 61])).saturating_sub(1);
         let call = match dice.below(12) {
             0 => Call::StatFile,
@@ -96,6 +96,17 @@ impl Record {
             3..6 if is_mapped => Call::Load(index * WORD),
             _ => Call::Send(index * WORD),
         };
+        self.look_by(user, call, index).await;
+    }
+
+    /// `index` is that of the word that `call` reads, if it reads one.
+    async fn look_by(
+        &self,
+        (stage, actor, life): (&Stage, &Actor, &Rc<Life>),
+        call: Call,
+        index: u64,
+    ) {
+        let began = world().now();
         let (least, most, word) = match (&call, stage.call(actor, call.clone()).await) {
             (_, Ok(Answer::Status(it))) => (it.size / WORD, it.size / WORD, None),
             (Call::SeekEnd, Ok(Answer::Number(size))) => (size / WORD, size / WORD, None),
@@ -160,6 +171,14 @@ async fn trouble(simulation: &Simulation) {
     farm.episode(farm.nodes().collect(), true, both).await;
 }
 
+async fn words_of_the_log(simulation: &Simulation) -> Vec<u64> {
+    let node = Node::on(simulation, Host::Node(0)).await;
+    let found = node.does(call::Call::Lookup(node.name("log"))).await;
+    let log = node.read(found.status().inode).await;
+    let words = log.chunks(8).map(|it| u64::from_le_bytes(it.try_into().unwrap()));
+    words.collect()
+}
+
 #[test]
 fn whatever_fails_no_reader_misses_an_append_or_sees_what_the_log_never_has() {
     for seed in 0..8 {
@@ -184,11 +203,67 @@ fn whatever_fails_no_reader_misses_an_append_or_sees_what_the_log_never_has() {
                 record.is_over.set(true);
             };
             join(work, torment).await;
-            let node = Node::on(&simulation, Host::Node(0)).await;
-            let found = node.does(call::Call::Lookup(node.name("log"))).await;
-            let log = node.read(found.status().inode).await;
-            let words = log.chunks(8).map(|it| u64::from_le_bytes(it.try_into().unwrap()));
-            record.judge(&Vec::from_iter(words));
+            record.judge(&words_of_the_log(&simulation).await);
+            simulation.stop().await;
+        });
+    }
+}
+
+/// The follower opens the log while it is quiet, so it reads through the page cache, and must rest.
+#[test]
+fn an_eager_follower_lets_appends_go_first_and_misses_none_though_an_appender_dies() {
+    const APPENDS: usize = 150;
+    for seed in 0..6 {
+        let replay = format!("run this test again; it failed with seed {seed}");
+        world::run(seed, replay, Detail::OnFailure, async move {
+            let simulation = Simulation::start_under(Upper::RealMount, FARM).await;
+            let (stage, record) = (&Stage::new(&simulation, String::new()), &Record::default());
+            let maker = open(stage, 0, O_CREAT | O_WRONLY, Temper::PROMPT).await;
+            for call in [Call::Write(0, 0), Call::Truncate(0), Call::Sync, Call::Close] {
+                stage.call(&maker, call).await.unwrap();
+            }
+            let life = Rc::clone(&stage.mount(0).life);
+            let (follower, reads) = (open(stage, 0, O_RDONLY, Temper::PROMPT).await, Cell::new(0));
+            let append = async |node, count| {
+                let (actor, life) = open_on(stage, Host::Node(node), O_WRONLY | O_APPEND).await?;
+                for _ in (0..count).take_while(|_| !life.is_lost()) {
+                    record.append((stage, &actor, &life)).await;
+                }
+                stage.call(&actor, Call::Close).await.ok()
+            };
+            let append_on_all = |count| join_all((1..FARM.nodes).map(move |it| append(it, count)));
+            let follow = async {
+                while !record.is_over.get() {
+                    let index = record.frontier.get().saturating_sub(1);
+                    record
+                        .look_by((stage, &follower, &life), Call::Read(index * WORD), index)
+                        .await;
+                    reads.update(|it| it + 1);
+                    pause(1).await;
+                }
+            };
+            let work = async {
+                append_on_all(APPENDS / 3).await;
+                println!("READS {}", reads.get());
+                assert!(
+                    reads.get() < APPENDS / 3,
+                    "{} reads beside {APPENDS} appends",
+                    reads.get()
+                );
+                let crash = async {
+                    pause(50).await;
+                    let victim = Host::Node(1 + seed as u16 % 3);
+                    Fault::Kill(victim).inflict(&simulation.farm, Duration::ZERO).await;
+                };
+                let both = async {
+                    join(append_on_all(APPENDS / 3), crash).await;
+                    record.is_over.set(true);
+                };
+                simulation.farm.episode(simulation.farm.nodes().collect(), true, both).await;
+            };
+            join(follow, work).await;
+            stage.call(&follower, Call::Close).await.unwrap();
+            record.judge(&words_of_the_log(&simulation).await);
             simulation.stop().await;
         });
     }

@@ -42,6 +42,7 @@ mod noted_syncs;
 mod opens;
 mod outages;
 mod overlaps;
+mod overwriters;
 mod proposals;
 mod punches;
 mod quotas;

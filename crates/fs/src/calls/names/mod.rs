@@ -112,7 +112,7 @@ impl Remedies for Names {
         Box::pin(async move { self.hosts.claims.recaller.meet(&self.hosts, directory, slot).await })
     }
 
-    fn end_promise(self: Rc<Self>, promise: Promise) -> Remedy {
+    fn end_stillness(self: Rc<Self>, promise: Promise) -> Remedy {
         Box::pin(async move {
             self.peers.tell_of_stirring(promise).await;
             Ok(())
