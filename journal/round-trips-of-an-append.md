@@ -55,4 +55,6 @@ On real mounts, 32 nodes offered 800 lines a second, with the store's answers 80
 - **The host sends 19 MB a second** at this rate, where it sent 5.
 - **On one machine a commit takes 5 to 7 ms,** so no gain is to be expected there. It was not timed, and nor were separate machines.
 
+A longer tail is still answered early only [within half a second of a commit](what-close-and-appends-confirm.md#early-answers).
+
 `busy_logs` in the simulator's scripts holds these counts, and kills a host whose tail has 200 appends.

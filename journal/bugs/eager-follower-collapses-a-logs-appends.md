@@ -30,11 +30,11 @@ A minimum hold at the host was the other way. The reader's fill would then wait 
 
 ## The test
 
-[`eager-follower-collapses-a-logs-appends`](../../tests/bugs/stuck/eager-follower-collapses-a-logs-appends.py) counts the callbacks of both.
+[`eager-follower-collapses-a-logs-appends`](../../tests/bugs/stuck/eager-follower-collapses-a-logs-appends.py) counts the callbacks of both. In the simulator's scripts, `followed_logs` has such a follower and `busy_logs` has long reads, each while an appender is killed.
 
 ## The cost
 
-A cached follower of a busy log sees its lines up to 100 ms later, and of a quiet one a few milliseconds. What it reads is as new as ever. A task has no more events.
+A cached follower of a busy log sees its lines up to 100 ms later, and of a quiet one a few milliseconds. What it reads is as new as ever. Its `SEEK_END` rests too, under the kernel's lock of the file, so appends on its own node wait for that. A task has no more events.
 
 ## What is left
 

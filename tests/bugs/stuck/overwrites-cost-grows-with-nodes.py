@@ -1,5 +1,5 @@
 # needs: kind=busy cores=4 seconds=20
-"""Jobs on 48 nodes overwrite one small file, as `echo $STATE > status` does. Each overwrite cost two or three calls for every node.
+"""Jobs on 48 nodes overwrite one small file, as `echo $STATE > status` does. Each overwrite costs about two calls for every node.
 
 Right: it costs a few calls, on any farm.
 """
@@ -21,8 +21,8 @@ def calls_for_each(name):
 
 
 def main():
-    """A program that gets no processor loses its turn. So one trial in three is enough."""
-    return all(calls_for_each(f"/status-{trial}") > len(M) / 2 for trial in range(3))
+    """A trial in which few programs overlap is cheap by chance."""
+    return any(calls_for_each(f"/status-{trial}") > len(M) / 2 for trial in range(3))
 
 
 run(main, "--metrics")

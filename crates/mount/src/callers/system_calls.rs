@@ -116,13 +116,6 @@ impl Call {
         Some(u64::from_str_radix(fields.nth(4)?.strip_prefix("0x")?, 16).ok()? as u32)
     }
 
-    /// For an open, whose request leaves `O_TRUNC` out. False unless it is seen to have that.
-    pub async fn opens_to_truncate(&self) -> bool {
-        let text = read_once_asleep(&*self.machine, self.thread(), "syscall", Patience::Brief);
-        let flags = text.await.ok().flatten().as_deref().and_then(flags_of_open);
-        flags.is_some_and(|it| it & libc::O_TRUNC as u32 != 0)
-    }
-
     /// For a sync. `None` unless it is seen to be an `msync`.
     pub async fn addresses_of_msync(&self) -> Option<Range<u64>> {
         let text = read_once_asleep(&*self.machine, self.thread(), "syscall", Patience::Full);

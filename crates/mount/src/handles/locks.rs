@@ -261,8 +261,6 @@ impl<F: Operations> OpenFiles<F> {
 
     /// Replies if it succeeds. A caller that is told of an error will not unlock, and so gains nothing.
     async fn lock(self: &Rc<Self>, call: &mut Call, request: LockIn) -> Outcome {
-        // Scripts truncate the file that they lock, and then keep it open and write nothing.
-        self.handles.borrow_mut().set_turn(request.handle, None);
         let Granted { set, taker } = match call.request.header.opcode {
             opcode::SETLKW => self.obtain_unless_interrupted(call, request).await?,
             _ => self.obtain(call, request, false).await?,

@@ -70,9 +70,6 @@ pub struct Opener {
     pub thread: u32,
 }
 
-/// Keeps the lock of a file that has been opened with `O_TRUNC` on this node, until it is dropped.
-pub type OverwritersTurn = tokio::sync::oneshot::Sender<()>;
-
 pub(super) struct Handle {
     pub(super) inode: InodeId,
     pub(super) access: Access,
@@ -86,7 +83,6 @@ pub(super) struct Handle {
     since: Instant,
     /// Keeps the kernel's size of the file up with its growth, and the handle on the board.
     _while_open: Box<dyn Any>,
-    _turn: Option<OverwritersTurn>,
     /// Not open in this incarnation, and never will be.
     broken: bool,
     /// Its last append landed elsewhere than the kernel believes, which has moved the position wrongly.
@@ -164,7 +160,6 @@ impl Handles {
             version: None,
             since: glockworks_runtime::now(),
             _while_open: Box::new(while_open(number)),
-            _turn: None,
             broken: false,
             is_astray: false,
             tag: None,
@@ -216,10 +211,6 @@ impl Handles {
 
     pub fn opener_of(&self, handle: u64) -> Option<Opener> {
         Some(self.handles.get(&handle)?.opener)
-    }
-
-    pub fn set_turn(&mut self, handle: u64, turn: Option<OverwritersTurn>) {
-        self.handles.entry(handle).and_modify(|handle| handle._turn = turn);
     }
 
     pub fn set_astray(&mut self, handle: u64, is_astray: bool) {

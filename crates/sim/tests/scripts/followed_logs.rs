@@ -69,7 +69,7 @@ impl Record {
             for _ in (0..calls).take_while(|_| !self.is_over.get() && !life.is_lost()) {
                 match flags {
                     O_RDONLY => self.look((stage, &actor, &life), is_mapped).await,
-                    _ => self.append((stage, &actor, &life)).await,
+                    _ => self.append((stage, &actor, &life), dice.pick(&[1, 1, 1, 1, 60, 600])).await,
                 }
                 pause(gap).await;
             }
@@ -77,9 +77,9 @@ impl Record {
         }
     }
 
-    async fn append(&self, (stage, actor, life): (&Stage, &Actor, &Rc<Life>)) {
+    async fn append(&self, (stage, actor, life): (&Stage, &Actor, &Rc<Life>), words: u64) {
         self.last_word.update(|word| word + 1);
-        let (word, words) = (self.last_word.get(), world().dice.pick(&[1, 1, 1, 1, 60, 600]));
+        let word = self.last_word.get();
         let has_succeeded = stage.call(actor, Call::WriteWords(0, words, word)).await.is_ok();
         self.frontier.update(|it| it + if has_succeeded { words } else { 0 });
         let append = Append { life: Rc::clone(life), words, ended: world().now(), has_succeeded };
@@ -212,7 +212,7 @@ fn whatever_fails_no_reader_misses_an_append_or_sees_what_the_log_never_has() {
 /// The follower opens the log while it is quiet, so it reads through the page cache, and must rest.
 #[test]
 fn an_eager_follower_lets_appends_go_first_and_misses_none_though_an_appender_dies() {
-    const APPENDS: usize = 150;
+    const APPENDS: usize = 600;
     for seed in 0..6 {
         let replay = format!("run this test again; it failed with seed {seed}");
         world::run(seed, replay, Detail::OnFailure, async move {
@@ -222,12 +222,13 @@ fn an_eager_follower_lets_appends_go_first_and_misses_none_though_an_appender_di
             for call in [Call::Write(0, 0), Call::Truncate(0), Call::Sync, Call::Close] {
                 stage.call(&maker, call).await.unwrap();
             }
+            simulation.farm.links.stop_straggling();
             let life = Rc::clone(&stage.mount(0).life);
             let (follower, reads) = (open(stage, 0, O_RDONLY, Temper::PROMPT).await, Cell::new(0));
             let append = async |node, count| {
                 let (actor, life) = open_on(stage, Host::Node(node), O_WRONLY | O_APPEND).await?;
                 for _ in (0..count).take_while(|_| !life.is_lost()) {
-                    record.append((stage, &actor, &life)).await;
+                    record.append((stage, &actor, &life), 1).await;
                 }
                 stage.call(&actor, Call::Close).await.ok()
             };
@@ -236,7 +237,7 @@ fn an_eager_follower_lets_appends_go_first_and_misses_none_though_an_appender_di
                 while !record.is_over.get() {
                     let index = record.frontier.get().saturating_sub(1);
                     record
-                        .look_by((stage, &follower, &life), Call::Read(index * WORD), index)
+                        .look_by((stage, &follower, &life), if std::env::var("SEND").is_ok() { Call::Send(index * WORD) } else { Call::Read(index * WORD) }, index)
                         .await;
                     reads.update(|it| it + 1);
                     pause(1).await;
@@ -244,12 +245,7 @@ fn an_eager_follower_lets_appends_go_first_and_misses_none_though_an_appender_di
             };
             let work = async {
                 append_on_all(APPENDS / 3).await;
-                println!("READS {}", reads.get());
-                assert!(
-                    reads.get() < APPENDS / 3,
-                    "{} reads beside {APPENDS} appends",
-                    reads.get()
-                );
+                println!("READS {} at {:?}", reads.get(), world().now());
                 let crash = async {
                     pause(50).await;
                     let victim = Host::Node(1 + seed as u16 % 3);

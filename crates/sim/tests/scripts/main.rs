@@ -42,7 +42,6 @@ mod noted_syncs;
 mod opens;
 mod outages;
 mod overlaps;
-mod overwriters;
 mod proposals;
 mod punches;
 mod quotas;

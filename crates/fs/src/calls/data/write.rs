@@ -3,23 +3,18 @@
 //! Each sees to the locks and the upper cache, and leaves the bytes to [`crate::volume::contents`].
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use glockworks_cluster::{Deadline, Keeper, Kind, Mode};
-use glockworks_runtime::sleep;
+use glockworks_cluster::{Deadline, Keeper, Mode};
 
 use super::Data;
 use crate::coherence::InodeState;
 use crate::hot::{End, Work, answer, runs_to_lock};
 use crate::interface::{Error, InodeId, WriteAt};
-use crate::node::lock_of;
 use crate::setback::{Attempt, Setback};
 use crate::volume::contents::{Segment, write_segment};
 use crate::volume::file::{pages_of, regular_file};
 use crate::volume::{Transaction, View};
-
-const DEMOTE_POLL: Duration = Duration::from_millis(2);
 
 /// A host counts on an append's answer to give the sender's kernel the size, so if that is never
 /// taken in, the sender must ask.
@@ -109,15 +104,6 @@ impl Data {
 
     pub(crate) async fn keep_file(&self, inode: InodeId) -> Attempt<Keeper> {
         Ok(self.locks.lock_exactly(inode, Mode::Exclusive).await?.keep())
-    }
-
-    pub(crate) async fn keep_file_in_turn(&self, inode: InodeId) -> Attempt<Keeper> {
-        let (member, lock) = (&self.node.member, lock_of(Kind::Inode, inode));
-        let tenure = member.tenure(lock);
-        while member.is_called_back(lock) && tenure.is_some() && member.tenure(lock) == tenure {
-            sleep(DEMOTE_POLL).await;
-        }
-        self.keep_file(inode).await
     }
 
     async fn overwrite(
