@@ -31,6 +31,7 @@ A minimum hold at the host was the other way. The reader's fill would then wait 
 ## The test
 
 [`eager-follower-collapses-a-logs-appends`](../../tests/bugs/stuck/eager-follower-collapses-a-logs-appends.py) counts the callbacks of both. In the simulator's scripts, `followed_logs` has such a follower and `busy_logs` has long reads, each while an appender is killed.
+There it makes 52 to 213 reads beside 600 appends, in six seeds. One that uses `sendfile`, and so does not rest, makes 1,900 to 3,500, and the appends take three times as long.
 
 ## The cost
 

@@ -69,7 +69,9 @@ impl Record {
             for _ in (0..calls).take_while(|_| !self.is_over.get() && !life.is_lost()) {
                 match flags {
                     O_RDONLY => self.look((stage, &actor, &life), is_mapped).await,
-                    _ => self.append((stage, &actor, &life), dice.pick(&[1, 1, 1, 1, 60, 600])).await,
+                    _ => {
+                        self.append((stage, &actor, &life), dice.pick(&[1, 1, 1, 1, 60, 600])).await
+                    }
                 }
                 pause(gap).await;
             }
@@ -237,7 +239,7 @@ fn an_eager_follower_lets_appends_go_first_and_misses_none_though_an_appender_di
                 while !record.is_over.get() {
                     let index = record.frontier.get().saturating_sub(1);
                     record
-                        .look_by((stage, &follower, &life), if std::env::var("SEND").is_ok() { Call::Send(index * WORD) } else { Call::Read(index * WORD) }, index)
+                        .look_by((stage, &follower, &life), Call::Read(index * WORD), index)
                         .await;
                     reads.update(|it| it + 1);
                     pause(1).await;
@@ -245,7 +247,7 @@ fn an_eager_follower_lets_appends_go_first_and_misses_none_though_an_appender_di
             };
             let work = async {
                 append_on_all(APPENDS / 3).await;
-                println!("READS {} at {:?}", reads.get(), world().now());
+                assert!(reads.get() < APPENDS, "{} reads beside {APPENDS} appends", reads.get());
                 let crash = async {
                     pause(50).await;
                     let victim = Host::Node(1 + seed as u16 % 3);
