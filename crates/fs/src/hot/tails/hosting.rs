@@ -135,11 +135,15 @@ impl Site<'_> {
         sender: Incarnation,
         end: u64,
     ) -> bool {
-        let storage = &self.hosts.node.storage;
+        let (storage, tails) = (&self.hosts.node.storage, &deferred.tails);
         let is_admitted = storage.has_committed_within(LONGEST_TRUST)
-            && deferred.tails.keepers.has_durably(sender, storage)
-            && deferred.tails.uncommitted.borrow_mut().admit(end, self.durable_size());
-        if is_admitted && !deferred.tails.is_confirming.replace(true) {
+            && tails.keepers.has_durably(sender, storage)
+            && tails.uncommitted.borrow_mut().admit(
+                end,
+                self.durable_size(),
+                storage.commit_time(),
+            );
+        if is_admitted && !tails.is_confirming.replace(true) {
             self.start_confirming(deferred);
         }
         is_admitted
