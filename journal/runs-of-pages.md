@@ -105,3 +105,4 @@ Large tiles take more requests. Small ones in turn may be up to a millisecond sl
 - Linux drops all of a file's pages at each `mmap`, and writes the dirty ones back singly. With 16 painters on 4 nodes, that is 2.3 of a tile's 5.1 write-backs. A trial that avoided it made `write` fail.
 - A window that the kernel has cut down to one page looks like a fault, and can cut a neighbour's run. That costs only time.
 - [A crowded tile still takes ten times the requests of a lone one](bugs/crowded-tiles-fight-for-pages.md).
+- Four runs of `task-counts-rise` in 16 gave no verdict, before they reached the crowded frames. All four were within three minutes in which other work had 300 threads waiting on the machine. Their output was not kept, so the cause is not known.
