@@ -9,18 +9,23 @@
 
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::future::join_all;
+use glockworks_cluster::Kind;
 use glockworks_format::counts::Account;
 use glockworks_format::extents;
+use glockworks_runtime::sleep;
 use rangemap::RangeSet;
 
 use super::loans::may_lack_blocks;
 use super::{Answer, Hosts, Site, Work, answer};
 use crate::coherence::InodeState;
 use crate::interface::{InodeId, PAGE_BYTES};
+use crate::node::lock_of;
 use crate::peers::allowances::draw;
 use crate::setback::Attempt;
+use crate::volume::backing::Taker;
 use crate::volume::charges::{Budget, spent};
 use crate::volume::contents::INLINE_BYTES_MAX;
 use crate::volume::file::{pages_of, regular_file};
@@ -28,9 +33,9 @@ use crate::volume::promises::{Needs, Payers, budgets_of};
 use crate::volume::shortage::Search;
 use crate::volume::{Step, Transaction, View};
 
-/// A node may promise its part of a quarter of the store's room. But with less than this, its mappers
-/// would take each other's pages away.
-const LEAST_SHARE_BYTES: u64 = 16 << 20;
+/// Promises up to this much need no review. They fit in the room of a full-sized journal.
+const UNREVIEWED_BYTES: u64 = 16 << 20;
+const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Hosts {
     /// For the `data` of the pages from `first` on, whose exclusive locks the caller holds. The result
@@ -78,7 +83,8 @@ impl Hosts {
         if !self.is_within_share(state.id, &needs) {
             let _waiting = self.node.member.begin_long_job();
             self.call_in_promises(None).await;
-            self.node.find_backing(self.wanted_of_the_store(state.id, &needs), search).await?;
+            let wanted = self.wanted_of_the_store(state.id, &needs);
+            self.node.find_backing(Taker::Call, wanted, search).await?;
         }
         let add = |at: &mut Transaction| self.add_within_allowances(at, state.id, &needs);
         while let Some((budget, growth)) = self.node.inspect(View::Current, add).await? {
@@ -99,11 +105,36 @@ impl Hosts {
     }
 
     fn is_within_share(&self, inode: InodeId, needs: &Needs) -> bool {
-        self.node.space.backing.headroom.get().is_none_or(|headroom| {
-            let free = headroom.free_bytes.saturating_sub(self.node.storage.unwritten_bytes());
-            let part = free / (4 * self.node.member.view().members.len().max(1) as u64);
-            self.wanted_of_the_store(inode, needs) <= part.max(LEAST_SHARE_BYTES).min(free)
+        let (node, wanted) = (&self.node, self.wanted_of_the_store(inode, needs));
+        let free = node.space.backing.free_bytes(Taker::Call);
+        free.zip(node.promisable_bytes()).is_none_or(|(free, share)| {
+            wanted <= share.min(free.saturating_sub(node.storage.unwritten_bytes()))
         })
+    }
+
+    /// Call just before the pages are handed out.
+    pub(crate) fn confirm_promise(self: &Rc<Self>, inode: InodeId, needs: &Needs) {
+        let promises = &self.node.space.promises;
+        promises.add(inode, needs);
+        if self.promised_bytes() > UNREVIEWED_BYTES && !promises.is_under_review.replace(true) {
+            self.node.tasks.spawn(Rc::clone(self).review_promises());
+        }
+    }
+
+    fn promised_bytes(&self) -> u64 {
+        self.node.space.promises.pages_of_the_store() * PAGE_BYTES
+    }
+
+    /// Others may fill the store while this node's mappers are idle.
+    async fn review_promises(self: Rc<Self>) {
+        while self.promised_bytes() > UNREVIEWED_BYTES {
+            sleep(REVIEW_INTERVAL).await;
+            let _until_next_time = self.node.renew_backing(0).await;
+            if self.node.promisable_bytes().is_some_and(|share| self.promised_bytes() > share) {
+                self.call_in_promises(None).await;
+            }
+        }
+        self.node.space.promises.is_under_review.set(false);
     }
 
     /// Makes the promise, or returns an allowance that is too small for it, and by what it would grow.
@@ -138,6 +169,14 @@ impl Hosts {
             for budget in budgets_of(&table, ended.payers) {
                 space.limits.allowance(budget).passed_on.update(|it| it + ended.of_quotas as i64);
             }
+        }
+    }
+
+    /// Call with no lock held, before a file gets another tree or owner. Those have promised nothing,
+    /// and must not be charged for loans.
+    pub(crate) async fn prepare_for_new_payer(&self, inode: InodeId) {
+        if self.node.space.promises.has_any_of(inode) || self.loans.has_any_of(inode) {
+            self.node.member.release(lock_of(Kind::Inode, inode)).await;
         }
     }
 
