@@ -378,7 +378,7 @@ fn a_crowd_keeps_every_synced_tile_through_a_crash_at_any_moment() {
         let offsets = |tile: u64| {
             let pages = 20 + tile * 11..=31 + tile * 11;
             let mut offsets = Vec::from_iter(pages.map(|page| page * PAGE + tile % 2 * 8));
-            if (tile + seed) % 5 == 0 {
+            if (tile + seed).is_multiple_of(5) {
                 offsets.reverse();
             }
             offsets
