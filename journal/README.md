@@ -199,7 +199,9 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Moves between directories: one host for both](moves-between-hot-directories.md)
 - [One call for a fault, and blocks by the stretch](one-call-for-a-fault.md): advances, and why a tile's writer does not write it to the disk
 - [TLS records in shared buffers](records-in-shared-buffers.md): rustls works in buffers that a thread's connections share; records of our own gained 2.5% more, and were left
+- [The round trips of an append](round-trips-of-an-append.md): why an append to the shared log took 60 ms on separate machines, and what is left of that
 - [Round trips on separate machines](round-trips-on-separate-machines.md)
+- [Runs of pages](runs-of-pages.md): who gets a page when neighbouring tiles are painted at once
 - [Scheduling, and groups of appends](scheduling-and-groups-of-appends.md): no scheduling of our own threads gained; writing appends at once did, at a price, and was not kept
 - [Searching only our own callers](searching-only-our-own-callers.md)
 - [Spans of pages, which split where nodes meet](spans-of-pages.md)
@@ -360,11 +362,11 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One node's jobs can keep a folder's `flock` for good](bugs/one-node-keeps-a-folders-flock.md)
 - [A node with many open files grows past its memory budget](bugs/open-files-outgrow-memory-budget.md)
 - [A healthy node may be fenced](bugs/overlapping-faults-fence-nodes.md)
+- [Each overwrite of a shared file costs two calls for every node](bugs/overwrites-cost-grows-with-nodes.md)
 - [A healthy node is fenced](bugs/paused-node-is-fenced.md)
 - [A poor link slows the farm, and nobody is fenced](bugs/poor-links-are-not-graded.md)
 - [A mutex that inherits priority wakes no waiter on another node](bugs/priority-mutex-stays-on-its-node.md)
 - [A queued call that is woken over 32 times can outlast 30 s](bugs/queued-call-looks-young.md)
-- [A race to create one file slows every walk through its directory](bugs/race-to-create-slows-walks.md)
 - [A brief firewall that resets TCP and stops UDP gets a healthy node fenced](bugs/rejecting-firewall-fences-node.md)
 - [A very fast scan can take a node past its memory budget, and a rebuild a master](bugs/scan-exceeds-memory-budget.md)
 - [A watchdog can reset a machine that has only lost the disk](bugs/seek-makes-watchdog-reset-machine.md)
@@ -581,6 +583,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A burst of discards stalled the block store, leases included](bugs/discards-stall-leases.md)
 - [`down` and `umount -f` cut a long purge short](bugs/down-cuts-purge-short.md)
 - [One `du` empties a node's page cache](bugs/du-empties-the-page-cache.md)
+- [One eager reader cut a log's appends ninetyfold](bugs/eager-follower-collapses-a-logs-appends.md)
 - [Earlier bugs, which have no file of their own](bugs/earlier-bugs.md)
 - [A create in a hot directory can give `EEXIST` for a name that its host's failure undoes](bugs/eexist-for-a-name-that-is-undone.md)
 - [`statfs` left out a healthy node that the elder could not reach](bugs/elders-census-misses-a-node.md)
@@ -706,6 +709,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A hung node made a `chown` give `EIO` after it had taken effect](bugs/hung-node-holds-up-chown.md)
 - [A hung node was excused by waits that had nothing to do with it](bugs/hung-node-is-excused-too-long.md)
 - [Loans were too short for a program that frees a large inode](bugs/idle-lookup-fences-node.md)
+- [Idle nodes slowed every `find`](bugs/idle-nodes-slow-every-find.md)
 - [A raise that no node has seen is forgotten with etcd](bugs/idle-raise-is-forgotten.md)
 - [An interrupted repair leaves rescued files open to everybody](bugs/interrupted-repair-exposes-files.md)
 - [A wait that had been interrupted gave another process `EDEADLK`](bugs/interrupted-wait-gives-edeadlk.md)
@@ -928,6 +932,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`--unused-for 1y6m` meant a year and six minutes](bugs/purge-takes-months-for-minutes.md)
 - [A quota dropped the stores of a job that ended well](bugs/quota-drops-mapped-frame.md)
 - [`quota get` leaves out what a silent node has synced](bugs/quota-get-misses-silent-node.md)
+- [A race to create one file slows every walk through its directory](bugs/race-to-create-slows-walks.md)
 - [`msync` gives `EIO` in races with no fault](bugs/races-fail-msync.md)
 - [Silent nodes kept dead masters in office](bugs/rack-loss-stops-farm.md)
 - [A read after a punch gave the old bytes](bugs/read-ahead-outlives-punch.md)

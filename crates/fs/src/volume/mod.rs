@@ -135,6 +135,7 @@ pub(crate) struct Storage {
     quickest_load: Cell<Option<Duration>>,
     /// When the last record that the disk has taken was sent.
     last_record: Cell<Option<Instant>>,
+    commit_time: Cell<Duration>,
     data_reads: Queue,
     pub(crate) summing: Summing,
     pub(crate) onlooker: OnceCell<Onlooker>,
@@ -160,6 +161,7 @@ impl Storage {
             is_riding_along: Cell::new(false),
             quickest_load: Cell::default(),
             last_record: Cell::default(),
+            commit_time: Cell::default(),
             data_reads: Queue::default(),
             summing: Summing::default(),
             onlooker: OnceCell::new(),
@@ -168,6 +170,11 @@ impl Storage {
 
     pub(crate) fn latest_geometry(&self) -> Geometry {
         self.latest_geometry.get()
+    }
+
+    /// About the longest that one of the last few commits has taken.
+    pub(crate) fn commit_time(&self) -> Duration {
+        self.commit_time.get()
     }
 
     /// The least that a block has taken to come from the disk. Unlike a mean, this does not rise
