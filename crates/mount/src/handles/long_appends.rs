@@ -14,6 +14,7 @@ use std::cell::RefCell;
 use std::hash::BuildHasher;
 use std::rc::Rc;
 
+use bytes::Bytes;
 use glockworks_fs::interface::Stay;
 use rustc_hash::FxBuildHasher;
 
@@ -111,6 +112,8 @@ pub struct LongWrite {
     pub call_end: Option<u64>,
     pub count: Option<u64>,
     pub kept: Option<Kept>,
+    /// Its last bytes, if they begin a damaged block that only the next piece can complete.
+    pub withheld: Bytes,
 }
 
 impl LongWrite {
