@@ -1718,11 +1718,18 @@ With [the refusal of watchdogs that reset nothing](bugs/watchdog-that-cannot-res
 
 - The mock watchdog now answers the request for its abilities, as every real one does. No check has changed, so its scripts are as strict as before.
 - `watchdog-that-cannot-reset-is-proof` gave IPMI's device an option that Linux's does not declare, and so missed that it was always refused. It keeps its cases, and has two more.
-With [runs of pages](runs-of-pages.md). No second reader has checked these yet.
+With [runs of pages](runs-of-pages.md). A second model has checked these three.
 
 - `task-counts-rise` also counts a crowded tile's lock requests. Its other checks have not changed.
 - The search of `coherence::checks` now gives up a lock that was granted at once if its request is dropped unpolled, as a node does. It has three more programs, and its windows go through `try_window`.
 - `a_page_belongs_to_the_nearest_fault_at_or_before_it` is new, and failed with one seed while its kernels dropped pages at random. It names the owner of each page, so they now keep them. The story of a crowd with a crash still drops them.
+
+The second model found the search as strict as before: a node's `acquire` makes its holder before the first poll, so the old model leaked one that a node does not.
+It ran the story again with pages dropped. Seed 17 fails only where it names the pages' owners, since the first painter ends with its neighbour's too. That costs time, and nothing promises otherwise, so the story was wrong. It did not trace which fault began that.
+
+It then changed this, which no second reader has checked:
+
+- `task-counts-rise` [measures its windows in tasks](counting-a-tasks-events.md#windows-of-tasks), 80 each, in place of 4 s at 20 tasks a second. `bench render --in-turn` no longer skips a task that is 10 s late, so the test judges no speed. Its load, seed, figures and margins have not changed.
 - `full-btrfs-aborts-store` and `snapshot-shares-stores-reserve` have a host of 1 GiB, since [their first 300 MiB need not fit in 700](bugs/btrfs-store-refuses-for-a-moment.md). Both fill it afterwards, as before. The first now asserts that, and the second no longer tries a refused write again.
 With [the refusal of watchdogs that reset nothing](bugs/watchdog-that-cannot-reset-is-proof.md), checked by a second model.
 

@@ -25,6 +25,20 @@ With a margin of a quarter for all, the test failed a whole run on 13.2 lock req
 
 So its tasks now take turns (`bench render --in-turn`), and every margin is a quarter again. In nine crowded runs, three at a time on four cores, lock requests were 7.9 to 9.2 and the other counts moved by under 3%. The price is that the test cannot see what only overlapping tasks cost.
 
+### Windows of tasks
+
+On a starved machine the test still failed, in three ways. Tasks fell 10 s behind and were skipped, which failed the job. A window held no request at all. Or lock requests were 11.6, with a limit of 10.9.
+Those fall as the caches fill: about 13, 11, 9 and 8 in the four windows. So a slow machine's windows, which went by the clock, were all early ones. A wrong guess was that tasks with no pause between them meet in the frame.
+
+Windows now go by tasks, and a task that takes turns is never skipped. Three runs of each test shared four cores with 24 busy loops: the old one gave no verdict in any, and the new one passed all.
+
+| The highest verdict in 13 runs, with those three | Kernel requests | Calls | Lock requests | Commits | Disk requests | Reads of `/proc` | A crowded tile |
+|---|---|---|---|---|---|---|---|
+| Seen | 54.7 | 15.5 | 8.8 | 6.1 | 21.0 | 25.3 | 28 |
+| The limit | 65 | 19.1 | 10.9 | 7.0 | 23.0 | 30 | 60 |
+
+Disk requests are nearest. They are 20.2 on a quiet machine, and were 18.3 before the round's last fixes were merged. That rise was not traced.
+
 ## The queue
 
 | Change | Why |

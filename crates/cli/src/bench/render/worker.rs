@@ -88,7 +88,8 @@ impl Worker {
             std::thread::sleep(Duration::from_nanos(due_ns.saturating_sub(now_ns())));
             let _alone = self.job.in_turn.then(|| notebook.take_turn()).transpose()?;
             let began_ns = now_ns();
-            if began_ns > end_ns + GRACE.as_nanos() as u64 {
+            // Tasks that take turns are there to be counted, however slow the machine is.
+            if !self.job.in_turn && began_ns > end_ns + GRACE.as_nanos() as u64 {
                 missed += 1;
                 continue;
             }
