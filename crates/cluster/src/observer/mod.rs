@@ -123,16 +123,20 @@ impl Observer {
         Totals { calls_in_progress, ..self.totals.borrow().clone() }
     }
 
+    pub fn calls_hosted(&self) -> u64 {
+        self.totals.borrow().calls_hosted
+    }
+
     pub fn note_hosted_call(&self) {
         self.count(|totals| &mut totals.calls_hosted);
-        if self.totals.borrow().calls_hosted == self.awaited_calls.get() {
+        if self.calls_hosted() == self.awaited_calls.get() {
             self.has_hosted.notify_waiters();
         }
     }
 
     /// Ends after so many more calls. Only one task may wait.
     pub async fn until_hosted(&self, calls: u64) {
-        self.awaited_calls.set(self.totals.borrow().calls_hosted + calls);
+        self.awaited_calls.set(self.calls_hosted() + calls);
         self.has_hosted.notified().await;
     }
 
