@@ -88,12 +88,14 @@ mod tests {
             let (followed, switch) = (Rc::clone(&observer), Rc::clone(&is_ahead));
             spawn(async move { follow_load(&followed, |it| switch.set(it)).await });
             let host_a_batch = async |pause| {
-                sleep(pause).await;
-                (0..BUSY_CALLS).for_each(|_| observer.note_hosted_call());
-                yield_now().await;
+                for _half in 0..2 {
+                    sleep(pause).await;
+                    (0..BUSY_CALLS / 2).for_each(|_| observer.note_hosted_call());
+                    yield_now().await;
+                }
             };
             yield_now().await;
-            for _ in 0..5 {
+            for _ in 0..3 {
                 host_a_batch(2 * BUSY_WITHIN).await;
                 assert!(!is_ahead.get());
             }
@@ -104,7 +106,7 @@ mod tests {
                 }
             }
             assert!(is_ahead.get());
-            for _ in 0..BUSY_LASTS.div_duration_f64(BUSY_WITHIN) as u32 {
+            for _ in 0..BUSY_LASTS.div_duration_f64(2 * BUSY_WITHIN) as u32 {
                 host_a_batch(2 * BUSY_WITHIN).await;
             }
             assert!(!is_ahead.get());
