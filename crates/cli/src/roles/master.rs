@@ -45,6 +45,8 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     super::check_free(address)?;
     let folder = arguments.data.as_ref().unwrap_or(&config.folder);
     let notes = folder.join(format!("{name}.notes"));
+    // Every sync waits for the notebook's thread, which takes its priority from this one.
+    crate::system::raise_priority();
     let notebook = FileNotebook::open(&notes, config.cluster_id).with_context(|| {
         format!(
             "cannot keep notes in {}; pass --data with a folder that this master can write in, or \
