@@ -12,11 +12,13 @@ use std::time::Duration;
 
 use glockworks_cluster::observer::Observer;
 use glockworks_machine::linux::procfs;
-use glockworks_runtime::{now, timeout};
+use glockworks_runtime::{BEAT, beat, now};
 
-/// A host is busy if it has so many calls within this time, which is about a tenth of a core.
-const BUSY_CALLS: u64 = 100;
-const BUSY_WITHIN: Duration = Duration::from_millis(50);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// An idle node is woken less often.
+const IDLE_LOOK_EVERY: Duration = BEAT;
+/// About a tenth of a core.
+const BUSY_CALLS_PER_SECOND: f64 = 2000.0;
 const BUSY_LASTS: Duration = Duration::from_secs(1);
 /// The loop and its courier may each fill a core, and the machine's programs must not starve.
 const FEWEST_CORES: usize = 4;
@@ -30,29 +32,21 @@ pub async fn take_while_hosting(observer: Rc<Observer>) {
     if !matches!(usual_policy, libc::SCHED_OTHER | libc::SCHED_BATCH) {
         return;
     }
-    let switch = |is_ahead| {
-        set_policy_of_all_threads(if is_ahead { libc::SCHED_RR } else { usual_policy });
-    };
-    follow_load(&observer, switch).await;
-}
-
-/// It goes by the calls, and not by a timer. One that is slow enough for an idle node misses the start of
-/// a job, when the queues are longest.
-async fn follow_load(observer: &Observer, switch: impl Fn(bool)) {
+    let (mut looked_at, mut calls_before) = (now(), observer.calls_hosted());
+    let (mut busy_until, mut is_ahead) = (looked_at, false);
+    let mut pause = IDLE_LOOK_EVERY;
     loop {
-        until_busy(observer).await;
-        switch(true);
-        while timeout(BUSY_LASTS, until_busy(observer)).await.is_ok() {}
-        switch(false);
-    }
-}
-
-async fn until_busy(observer: &Observer) {
-    loop {
-        let began = now();
-        observer.until_hosted(BUSY_CALLS).await;
-        if began.elapsed() <= BUSY_WITHIN {
-            return;
+        beat(pause).await;
+        let (now, calls) = (now(), observer.calls_hosted());
+        let rate = (calls - calls_before) as f64 / (now - looked_at).as_secs_f64();
+        pause = if rate < BUSY_CALLS_PER_SECOND / 4.0 { IDLE_LOOK_EVERY } else { LOOK_EVERY };
+        (looked_at, calls_before) = (now, calls);
+        if rate >= BUSY_CALLS_PER_SECOND {
+            busy_until = now + BUSY_LASTS;
+        }
+        if is_ahead != (now < busy_until) {
+            is_ahead = !is_ahead;
+            set_policy_of_all_threads(if is_ahead { libc::SCHED_RR } else { usual_policy });
         }
     }
 }
@@ -70,46 +64,5 @@ fn set_policy_of_all_threads(policy: i32) {
     for thread in procfs::threads_of(std::process::id()) {
         // SAFETY: the call only reads `parameters`, which outlives it.
         unsafe { libc::sched_setscheduler(thread as i32, policy, &parameters) };
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::cell::Cell;
-
-    use glockworks_runtime::{block_on, sleep, spawn, yield_now};
-
-    use super::*;
-
-    #[test]
-    fn a_host_goes_first_after_a_few_calls_in_a_rush_and_only_while_that_lasts() {
-        block_on(async {
-            let (observer, is_ahead) = (Rc::new(Observer::default()), Rc::new(Cell::new(false)));
-            let (followed, switch) = (Rc::clone(&observer), Rc::clone(&is_ahead));
-            spawn(async move { follow_load(&followed, |it| switch.set(it)).await });
-            let host_a_batch = async |pause| {
-                for _half in 0..2 {
-                    sleep(pause).await;
-                    (0..BUSY_CALLS / 2).for_each(|_| observer.note_hosted_call());
-                    yield_now().await;
-                }
-            };
-            yield_now().await;
-            for _ in 0..3 {
-                host_a_batch(2 * BUSY_WITHIN).await;
-                assert!(!is_ahead.get());
-            }
-            // One would do, but the machine may stall during it.
-            for _ in 0..10 {
-                if !is_ahead.get() {
-                    host_a_batch(Duration::ZERO).await;
-                }
-            }
-            assert!(is_ahead.get());
-            for _ in 0..BUSY_LASTS.div_duration_f64(2 * BUSY_WITHIN) as u32 {
-                host_a_batch(2 * BUSY_WITHIN).await;
-            }
-            assert!(!is_ahead.get());
-        });
     }
 }

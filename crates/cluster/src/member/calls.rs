@@ -285,7 +285,7 @@ impl Calling {
                 let Some(handler) = self.calls.handler.borrow().clone() else { return };
                 let (work, core, path) = (handler(from, body), Rc::clone(self), path.clone());
                 if number != NOT_TO_BE_ANSWERED {
-                    self.life.environment.observer.note_hosted_call();
+                    self.life.environment.observer.count(|totals| &mut totals.calls_hosted);
                 }
                 self.life.tasks.spawn(async move {
                     let body = Actor::Guest(from, number).awaits(work).await;

@@ -7,7 +7,7 @@ mod actor;
 mod answers;
 mod thinning;
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::cmp::Reverse;
 use std::rc::Rc;
 use std::time::Duration;
@@ -17,7 +17,6 @@ use glockworks_lock::LockId;
 use glockworks_runtime::{now, sleep};
 use rustc_hash::FxHashMap;
 use slab::Slab;
-use tokio::sync::Notify;
 
 pub use self::actor::Actor;
 pub use self::answers::{
@@ -46,9 +45,6 @@ pub struct Observer {
     programs: RefCell<Option<Programs>>,
     identifier: RefCell<Option<Identifier>>,
     summarizer: RefCell<Option<Summarizer>>,
-    /// The count of hosted calls at which `has_hosted` rings.
-    awaited_calls: Cell<u64>,
-    has_hosted: Notify,
 }
 
 #[derive(Default)]
@@ -67,8 +63,6 @@ impl Default for Observer {
             programs: RefCell::default(),
             identifier: RefCell::default(),
             summarizer: RefCell::default(),
-            awaited_calls: Cell::new(0),
-            has_hosted: Notify::new(),
         }
     }
 }
@@ -125,19 +119,6 @@ impl Observer {
 
     pub fn calls_hosted(&self) -> u64 {
         self.totals.borrow().calls_hosted
-    }
-
-    pub fn note_hosted_call(&self) {
-        self.count(|totals| &mut totals.calls_hosted);
-        if self.calls_hosted() == self.awaited_calls.get() {
-            self.has_hosted.notify_waiters();
-        }
-    }
-
-    /// Ends after so many more calls. Only one task may wait.
-    pub async fn until_hosted(&self, calls: u64) {
-        self.awaited_calls.set(self.calls_hosted() + calls);
-        self.has_hosted.notified().await;
     }
 
     /// `None` between incarnations.
