@@ -261,9 +261,7 @@ impl Node {
                     fetched.add(place)?;
                     self.load(place).await.or_else(|error| self.space.do_without(place, error))?;
                 }
-                Want::Edge { inode, block, needed } => {
-                    self.storage.load_edge(inode, block, needed).await?;
-                }
+                Want::Edge { inode, block } => self.storage.load_edge(inode, block).await?,
                 Want::LastOpen { inode, is_to_change } => {
                     Box::pin(self.storage.read_last_open(inode, is_to_change)).await;
                 }
@@ -285,10 +283,10 @@ impl Node {
                     let _searching = self.member.begin_long_job();
                     group = Box::pin(self.find_room(room, search, &mut scraps)).await?;
                 }
-                Want::Backing(bytes, search) => {
+                Want::Backing(taker, bytes, search) => {
                     drop(group.take());
                     let _searching = self.member.begin_long_job();
-                    Box::pin(self.find_backing(bytes, search)).await?;
+                    Box::pin(self.find_backing(taker, bytes, search)).await?;
                 }
                 Want::Allowance { account, measure, growth, search } => {
                     drop(group.take());
