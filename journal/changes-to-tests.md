@@ -1707,3 +1707,8 @@ With [the refusal of watchdogs that reset nothing](bugs/watchdog-that-cannot-res
 
 - The mock watchdog now answers the request for its abilities, as every real one does. No check has changed, so its scripts are as strict as before.
 - `watchdog-that-cannot-reset-is-proof` gave IPMI's device an option that Linux's does not declare, and so missed that it was always refused. It keeps its cases, and has two more.
+With [runs of pages](runs-of-pages.md). No second reader has checked these yet.
+
+- `task-counts-rise` also counts a crowded tile's lock requests. Its other checks have not changed.
+- The search of `coherence::checks` now gives up a lock that was granted at once if its request is dropped unpolled, as a node does. It has three more programs, and its windows go through `try_window`.
+- `a_page_belongs_to_the_nearest_fault_at_or_before_it` is new, and failed with one seed while its kernels dropped pages at random. It names the owner of each page, so they now keep them. The story of a crowd with a crash still drops them.
