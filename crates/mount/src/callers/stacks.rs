@@ -1,7 +1,7 @@
 //! Telling apart requests that look the same, by the kernel's functions that their thread is in.
 //!
 //! `/proc` shows a sleeping thread's stack. That is slow to read, so it is done only while a
-//! name may have changed, for `execve`, for an open that can be mapped writable, and for a starved
+//! name may have changed, for `execve`, for an open that can be mapped writable, and for a starved or resting
 //! reader. A node mounts only if its kernel shows these functions. A look that fails all the same loses no
 //! data: it makes `getcwd` late, a call wait a little or give a false error, or a dynamic loader busy.
 
@@ -32,6 +32,7 @@ pub struct Stack {
     pub is_removing: bool,
     /// It has opened its program already, so what it opens now is the dynamic loader.
     pub is_loading: bool,
+    pub is_seeking: bool,
 }
 
 impl Stack {
@@ -44,6 +45,7 @@ impl Stack {
             is_making: text.contains(" filename_create"),
             is_removing: ["unlink", "rmdir", "rename"].iter().any(|it| text.contains(it)),
             is_loading: text.contains(LOADING),
+            is_seeking: text.contains(" fuse_file_llseek"),
         })
     }
 }

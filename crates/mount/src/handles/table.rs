@@ -91,6 +91,8 @@ pub(super) struct Handle {
     pub(super) tag: Option<Arc<Tag>>,
     /// Spans the pages that the kernel has asked for through it, if it can be mapped writable.
     faulted: Option<Range<u64>>,
+    /// When the kernel was given the file's last page through it, if it only reads and has not rested since.
+    last_page_taken: Option<Instant>,
     /// The count of write-backs when it was opened, and when each thread last read through it.
     opened_at: u64,
     last_reads: SmallVec<[(u32, u64); 1]>,
@@ -164,6 +166,7 @@ impl Handles {
             is_astray: false,
             tag: None,
             faulted: None,
+            last_page_taken: None,
             opened_at,
             last_reads,
         };
@@ -468,8 +471,14 @@ impl Handles {
         self.files.get(&inode).is_some_and(|file| !file.stacked.is_empty())
     }
 
-    pub fn only_reads(&self, handle: u64) -> bool {
-        self.handles.get(&handle).is_some_and(|handle| handle.access == Access::Read)
+    pub fn last_page_taken(&self, handle: u64) -> Option<Instant> {
+        self.handles.get(&handle)?.last_page_taken
+    }
+
+    pub fn set_last_page_taken(&mut self, handle: u64, time: Option<Instant>) {
+        if let Some(it) = self.handles.get_mut(&handle).filter(|it| it.access == Access::Read) {
+            it.last_page_taken = time;
+        }
     }
 
     pub fn can_write(&self, handle: u64) -> bool {

@@ -9,8 +9,8 @@
 //! Such a read sends no request, and any thread can have been handed a descriptor. So all of the
 //! machine's threads count as readers.
 //!
-//! That wait, and the handoff of the page's lock, hold up every node's appends. So the reader of a log
-//! that goes on growing then rests, much as a lock has its minimum hold.
+//! That wait, and the handoff of the page's lock, hold up every node's appends. So the reader that
+//! took the page then rests once, if the log goes on growing, much as a lock has its minimum hold.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -45,8 +45,20 @@ pub(super) struct CachedReads {
     handles: usize,
     /// Where the file may end in any last page that a reader may have.
     ends: Option<RangeInclusive<u64>>,
-    /// When the last wait for readers ended, and what their page had cost the growth.
-    last_outwaited: Option<(Instant, Duration)>,
+    last_outwaited: Option<Rest>,
+}
+
+/// When a wait for readers ended, and what their page had cost the growth.
+#[derive(Clone, Copy)]
+pub struct Rest {
+    since: Instant,
+    cost: Duration,
+}
+
+impl Rest {
+    fn end(self) -> Instant {
+        self.since + (REST_PER_COST * self.cost).min(LONGEST_REST)
+    }
 }
 
 impl CachedReads {
@@ -113,17 +125,21 @@ impl SizeCache {
                 self.next_run(Caller { thread: EVERYONE, inode, may_block: false }).await;
             self.cached_reads(inode, |it| {
                 it.note_outwaited(ends, size);
-                it.last_outwaited = Some((now(), began.elapsed() + LOCKS_HANDOFF));
+                it.last_outwaited =
+                    Some(Rest { since: now(), cost: began.elapsed() + LOCKS_HANDOFF });
             });
         }
     }
 
+    /// For a reader that was given the last page at this time. Those who read elsewhere hold nothing up.
+    pub fn rest_owed(&self, inode: InodeId, taken: Instant) -> Option<Rest> {
+        let rest = self.cached_reads(inode, |it| it.last_outwaited)??;
+        (taken <= rest.since && now() < rest.end()).then_some(rest)
+    }
+
     /// For a `read` of a hot file, before it has locked any page. It ends early if the file stops growing.
-    pub async fn let_growth_go_first(&self, inode: InodeId) {
-        let Some((since, cost)) = self.cached_reads(inode, |it| it.last_outwaited).flatten() else {
-            return;
-        };
-        let end = since + (REST_PER_COST * cost).min(LONGEST_REST);
+    pub async fn let_growth_go_first(&self, inode: InodeId, rest: Rest) {
+        let (Rest { since, cost }, end) = (rest, rest.end());
         let (mut size, mut next_look) = (None, since + cost);
         while now() < end {
             let latest = self.size_bounds(inode).ceiling;
