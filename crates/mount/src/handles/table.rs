@@ -91,7 +91,7 @@ pub(super) struct Handle {
     pub(super) tag: Option<Arc<Tag>>,
     /// Spans the pages that the kernel has asked for through it, if it can be mapped writable.
     faulted: Option<Range<u64>>,
-    /// When the kernel was given the file's last page through it, if it only reads and has not rested since.
+    /// When it first took the file's last page since it last rested, if it only reads.
     last_page_taken: Option<Instant>,
     /// The count of write-backs when it was opened, and when each thread last read through it.
     opened_at: u64,
@@ -475,10 +475,14 @@ impl Handles {
         self.handles.get(&handle)?.last_page_taken
     }
 
-    pub fn set_last_page_taken(&mut self, handle: u64, time: Option<Instant>) {
+    pub fn note_last_page(&mut self, handle: u64) {
         if let Some(it) = self.handles.get_mut(&handle).filter(|it| it.access == Access::Read) {
-            it.last_page_taken = time;
+            it.last_page_taken.get_or_insert_with(now);
         }
+    }
+
+    pub fn note_rest(&mut self, handle: u64) {
+        self.handles.entry(handle).and_modify(|it| it.last_page_taken = None);
     }
 
     pub fn can_write(&self, handle: u64) -> bool {

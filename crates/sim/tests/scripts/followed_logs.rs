@@ -266,3 +266,67 @@ fn an_eager_follower_lets_appends_go_first_and_misses_none_though_an_appender_di
         });
     }
 }
+
+/// A seek would rest under the kernel's lock of the file, and so hold up its own node's appends.
+#[test]
+fn neither_a_followers_seek_nor_a_reader_of_old_lines_rests() {
+    for seed in 0..4 {
+        let replay = format!("run this test again; it failed with seed {seed}");
+        world::run(seed, replay, Detail::OnFailure, async move {
+            let simulation = Simulation::start_under(Upper::RealMount, FARM).await;
+            let (stage, is_over) = (&Stage::new(&simulation, String::new()), &Cell::new(false));
+            let maker = open(stage, 0, O_CREAT | O_WRONLY, Temper::PROMPT).await;
+            for call in [Call::WriteWords(0, 2048, 1), Call::Sync, Call::Close] {
+                stage.call(&maker, call).await.unwrap();
+            }
+            simulation.farm.links.stop_straggling();
+            let follower = open(stage, 0, O_RDONLY, Temper::PROMPT).await;
+            let historian = open(stage, 0, O_RDONLY, Temper::PROMPT).await;
+            stage.call(&historian, Call::Read(0)).await.unwrap();
+            let append = async |node| {
+                let writer = open(stage, node, O_WRONLY | O_APPEND, Temper::PROMPT).await;
+                for _ in 0..400 {
+                    stage.call(&writer, Call::WriteWords(0, 1, 1)).await.unwrap();
+                }
+                is_over.set(true);
+                stage.call(&writer, Call::Close).await.unwrap();
+            };
+            let follow = async {
+                let (mut seeking, mut reading) = (Duration::ZERO, Duration::ZERO);
+                while !is_over.get() {
+                    let began = world().now();
+                    let Ok(Answer::Number(size)) = stage.call(&follower, Call::SeekEnd).await
+                    else {
+                        panic!("the log has no end");
+                    };
+                    let found = world().now();
+                    stage.call(&follower, Call::Read(size - WORD)).await.unwrap();
+                    seeking += found - began;
+                    reading += world().now() - found;
+                    pause(1).await;
+                }
+                (seeking, reading)
+            };
+            let read_old_lines = async {
+                let began = world().now();
+                let mut reads = 0;
+                while !is_over.get() {
+                    assert_eq!(stage.call(&historian, Call::Read(0)).await, Ok(Answer::Number(1)));
+                    reads += 1;
+                    pause(1).await;
+                }
+                (world().now() - began) / reads
+            };
+            let ((seeking, reading), old_read, _) = futures::join!(
+                follow,
+                read_old_lines,
+                join_all((1..FARM.nodes.into()).map(append))
+            );
+            println!("seeks {seeking:?}, reads {reading:?}, old {old_read:?}");
+            for reader in [follower, historian] {
+                stage.call(&reader, Call::Close).await.unwrap();
+            }
+            simulation.stop().await;
+        });
+    }
+}
