@@ -477,7 +477,7 @@ impl Handles {
 
     pub fn note_last_page(&mut self, handle: u64) {
         if let Some(it) = self.handles.get_mut(&handle).filter(|it| it.access == Access::Read) {
-            it.last_page_taken.get_or_insert_with(now);
+            it.last_page_taken.get_or_insert_with(glockworks_runtime::now);
         }
     }
 
