@@ -322,7 +322,8 @@ fn neither_a_followers_seek_nor_a_reader_of_old_lines_rests() {
                 read_old_lines,
                 join_all((1..FARM.nodes.into()).map(append))
             );
-            println!("seeks {seeking:?}, reads {reading:?}, old {old_read:?}");
+            assert!(2 * seeking < reading, "seeks took {seeking:?}, and reads {reading:?}");
+            assert!(old_read < Duration::from_millis(5), "an old line took {old_read:?}");
             for reader in [follower, historian] {
                 stage.call(&reader, Call::Close).await.unwrap();
             }
