@@ -103,7 +103,11 @@ impl Node {
                 if room == Room::Blocks {
                     shortage.note_failure(search, started);
                 }
-                return Err(Error::NoSpace.into());
+                // Other searches are for work that has its own ways round a full volume.
+                let is_for_a_call =
+                    search == Search::Always && matches!(room, Room::Blocks | Room::Inodes);
+                let damage = self.space.room_hidden_by.get().filter(|_| is_for_a_call);
+                return Err(damage.cloned().unwrap_or(Error::NoSpace).into());
             }
         }
     }
@@ -239,7 +243,7 @@ impl Node {
         unreadable: &mut usize,
     ) -> Result<Option<T>> {
         let (disk, header) = (self.member.disk(), self.geometry.group_place(group).address);
-        if matches!(error, Error::Unavailable(_))
+        if matches!(error, Error::Unavailable(_) | Error::Unreadable { .. })
             && *unreadable < MOST_UNREADABLE
             && has_bad_sector(&*disk, header, BLOCK_BYTES as usize).await
         {
@@ -318,6 +322,7 @@ impl Node {
             // Without the map, only a blank header or another volume's shows that the group is new.
             let is_new = flaw.is_of_another_volume() || old.iter().all(|&byte| byte == 0);
             if let Some(damage) = damage.clone().filter(|_| !is_new) {
+                self.space.room_hidden_by.get_or_init(|| damage.clone());
                 return Err(damage);
             }
             let mut header = vec![0; BLOCK_BYTES as usize];

@@ -14,7 +14,7 @@ use rangemap::RangeSet;
 use super::charges::{Budget, Measure};
 use crate::interface::InodeId;
 
-/// A file's tree and its owner. To change either takes all of its pages away.
+/// A file's tree and its owner. Its promises are given up before either changes.
 pub(crate) type Payers = [Account; 2];
 
 /// What storing to some pages of a file would take.
@@ -39,6 +39,7 @@ pub(crate) struct Promises {
     files: RefCell<BTreeMap<InodeId, Promised>>,
     pages_of_the_store: Cell<u64>,
     charges: RefCell<Totals>,
+    pub(crate) is_under_review: Cell<bool>,
 }
 
 fn count_missing(set: &RangeSet<u64>, runs: &[Range<u64>]) -> u64 {
@@ -94,7 +95,11 @@ impl Promises {
         let (of_the_store, of_quotas) = self.growth(inode, needs);
         let mut files = self.files.borrow_mut();
         let file = files.entry(inode).or_default();
-        file.payers = file.payers.filter(|_| !file.of_quotas.is_empty()).or(needs.payers);
+        if needs.payers.is_some() && needs.payers != file.payers {
+            let earlier = file.of_quotas.iter().map(|run| run.end - run.start).sum::<u64>() as i64;
+            self.charge(std::mem::replace(&mut file.payers, needs.payers), -earlier);
+            self.charge(file.payers, earlier);
+        }
         file.of_the_store.extend(needs.of_the_store.iter().cloned());
         file.of_quotas.extend(needs.of_quotas.iter().cloned());
         for run in needs.of_the_store.iter().chain(&needs.of_quotas) {

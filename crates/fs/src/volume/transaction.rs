@@ -16,11 +16,11 @@ use glockworks_format::{
 };
 use smallvec::SmallVec;
 
-use super::backing::Bill;
+use super::backing::{Bill, Taker};
 use super::buffer::DataBuffer;
 use super::cache::Cache;
 use super::charges::{self, Measure};
-use super::edges::Sectors;
+use super::edges::Loaded;
 use super::opens::LastOpen;
 use super::overwrites::Overwrites;
 use super::shortage::Search;
@@ -36,7 +36,6 @@ pub(crate) enum Want {
     Edge {
         inode: InodeId,
         block: u64,
-        needed: Sectors,
     },
     /// That this file's witness be read, for its time of access.
     LastOpen {
@@ -57,7 +56,7 @@ pub(crate) enum Want {
     /// The lock of any group that has such room.
     Room(Room, Search),
     /// That the storage behind the disk have room for so many new bytes.
-    Backing(u64, Search),
+    Backing(Taker, u64, Search),
     /// That this node may add so much to what it has stored under a quota.
     Allowance {
         account: Account,
@@ -285,9 +284,10 @@ impl<'a> Transaction<'a> {
     }
 
     fn require_backing(&self) -> Step<()> {
-        match self.space.backing.allows(self.changes.bill.bytes) {
+        let Bill { taker, bytes, .. } = self.changes.bill;
+        match self.space.backing.allows(taker, bytes) {
             true => Ok(()),
-            false => Err(Stop::Wants(Want::Backing(self.changes.bill.bytes, self.search))),
+            false => Err(Stop::Wants(Want::Backing(taker, bytes, self.search))),
         }
     }
 
@@ -295,6 +295,13 @@ impl<'a> Transaction<'a> {
     pub(crate) fn answer_to_quotas(&mut self, inode: InodeId) {
         if !self.may_use_reserve {
             self.refusable = Some(inode);
+        }
+    }
+
+    /// Call first for a mapping's stores.
+    pub(super) fn draw_on_promise(&mut self) {
+        if self.stores_are_promised {
+            self.changes.bill.taker = Taker::Promise;
         }
     }
 
@@ -324,17 +331,13 @@ impl<'a> Transaction<'a> {
             .try_for_each(|(inode, both)| charges::enter(self, both, self.refusable == Some(inode)))
     }
 
-    /// The contents of a data block that a write will cover only part of. Only its `needed` sectors
-    /// are to be believed.
-    pub(crate) fn edge(&self, inode: InodeId, block: u64, needed: Sectors) -> Step<Bytes> {
+    /// The contents of a data block that a write will cover only part of.
+    pub(super) fn edge(&self, inode: InodeId, block: u64) -> Step<Loaded> {
         let own = self.changes.data.iter().rfind(|write| write.blocks().contains(&block));
         let own =
             own.map(|it| it.pages.slice((block - it.block) as usize * BLOCK..).split_to(BLOCK));
-        own.or_else(|| self.buffer.get(inode, block, needed)).ok_or(Stop::Wants(Want::Edge {
-            inode,
-            block,
-            needed,
-        }))
+        let found = own.map(Loaded::whole).or_else(|| self.buffer.get(inode, block));
+        found.ok_or(Stop::Wants(Want::Edge { inode, block }))
     }
 
     /// Call before writing the block in which a file ends.

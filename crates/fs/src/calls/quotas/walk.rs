@@ -67,6 +67,7 @@ impl Walker<'_> {
     /// Returns whether it is a directory.
     async fn take_in(&self, inode: InodeId) -> Result<bool> {
         let (quotas, _turn) = (self.quotas, self.turns.acquire().await);
+        quotas.hosts.prepare_for_new_payer(inode).await;
         let attempt = async || {
             let _held = quotas.locks.lock_exactly(inode, Mode::Exclusive).await?;
             quotas
