@@ -1723,3 +1723,8 @@ With [runs of pages](runs-of-pages.md). No second reader has checked these yet.
 - `task-counts-rise` also counts a crowded tile's lock requests. Its other checks have not changed.
 - The search of `coherence::checks` now gives up a lock that was granted at once if its request is dropped unpolled, as a node does. It has three more programs, and its windows go through `try_window`.
 - `a_page_belongs_to_the_nearest_fault_at_or_before_it` is new, and failed with one seed while its kernels dropped pages at random. It names the owner of each page, so they now keep them. The story of a crowd with a crash still drops them.
+
+With [the eager follower's rest](bugs/eager-follower-collapses-a-logs-appends.md), by the second model that attacked it.
+
+- The eager follower's story passed with the rest taken out: it made 283 to 545 reads, and allowed 600. It now allows 300, and makes 25 to 115.
+- `whatever_fails_no_reader_misses_an_append_or_sees_what_the_log_never_has` only had its helpers split, and is as strict as before.

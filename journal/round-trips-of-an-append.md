@@ -58,3 +58,5 @@ On real mounts, 32 nodes offered 800 lines a second, with the store's answers 80
 A longer tail is still answered early only [within half a second of a commit](what-close-and-appends-confirm.md#early-answers).
 
 `busy_logs` in the simulator's scripts holds these counts, and kills a host whose tail has 200 appends.
+
+A second model attacked this on real mounts, with the store 35 ms late. It killed a new host eight times, and nodes of 0.7.0 put back tails of up to 136 appends. No survivor's line was lost or doubled. Without the longer tail, that story and the count at the peak both fail.

@@ -17,7 +17,7 @@ The reader took the log's last page, and had asked for it again before the next 
 
 ## The fix
 
-- After growth has had to wait for a node's cached readers, the next `read` there rests for eight times that cost, and at most 100 ms (`mount::pages::sizes::readers`). It goes on as soon as the file has stood still for one such cost. It rests in its request for attributes, where it holds no page.
+- After growth has had to wait for a node's cached readers, the next `read` through each handle that took the last page rests, once, for eight times that cost, and at most 100 ms (`mount::pages::sizes::readers`). It goes on as soon as the file has stood still for one such cost. It rests in its request for attributes, where it holds no page.
 - A long direct read goes to the host if less than 64 KiB is known to be left. Only if it gets that much does it lock its pages.
 
 A minimum hold at the host was the other way. The reader's fill would then wait with its page locked, and each telling meanwhile would leave a thread blocked on that page. It was not built.
@@ -35,7 +35,22 @@ There it makes 52 to 213 reads beside 600 appends, in six seeds. One that uses `
 
 ## The cost
 
-A cached follower of a busy log sees its lines up to 100 ms later, and of a quiet one a few milliseconds. What it reads is as new as ever. Its `SEEK_END` rests too, under the kernel's lock of the file, so appends on its own node wait for that. A task has no more events.
+A cached follower of a busy log sees its lines up to 100 ms later, and of a quiet one a few milliseconds. What it reads is as new as ever. Each rest costs one look at the caller's stack, since a `SEEK_END` must not rest. A task has no more events.
+
+## A second model's attack
+
+At first every cached read and `SEEK_END` on the follower's node rested. It gave no wrong answer, but slowed two others. Each figure is one run of 3 s, beside appenders that pause 1 ms.
+
+| | 0.7.0 | All rest | Only the taker rests, and not in a seek |
+|---|---|---|---|
+| Reads of old lines, by another program on that node | 8,206 | 441 | 6,010 |
+| Appends on that node, if the follower seeks the end; their p99 | 249; 23 ms | 431; 71 ms | 1,135; 7 ms |
+| Callbacks for a line in the script, five runs | | 0.04 to 0.06 | 0.07 to 0.13 |
+
+Counting from the handle's latest last page (2f7fa5fd) lost the gain, at 0.29 callbacks: an eager follower has always taken another by the time that it asks. So the first one counts.
+`neither_a_followers_seek_nor_a_reader_of_old_lines_rests` holds both.
+
+Four readers also made 12,000 reads of 64 KiB to 1 MiB near the end, beside appends, truncates and mapped stores on two nodes. None had a wrong length or old bytes.
 
 ## What is left
 

@@ -33,6 +33,11 @@ None of those was built.
 
 An idle node's first change within 250 ms of any `statfs` takes a round trip to the elder, or the rest of that time if the elder is silent. A task has no more events.
 
+## A second model's attack
+
+On 15 real nodes, three ran `statfs` in a loop beside ten that made a file about once a second, while nodes were paused, unmounted and killed. None of 20,000 answers was old.
+With the elder paused, a still node's create, recall and stop each waited at most 250 ms, and lost no store. The stories fail without the promise, without the word of stirring, and without the wait for the term's end.
+
 ## What is left
 
 Each node that is at work is still asked each time, and so is every node while the caller has deleted files that others may be using. The elder's answer has a few bytes for each node.

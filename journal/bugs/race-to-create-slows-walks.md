@@ -35,3 +35,6 @@ A crowd that makes different names in a cold directory waits for one more handof
 
 [The script](../../tests/bugs/hangs/race-to-create-slows-walks.py) counts the kernels' requests for 200 walks, two seconds after one node's create and after a race. Those were 450 after a race, and are now 12.
 [The stories](../../crates/sim/tests/scripts/stampedes.rs) race eight nodes for a file and for a directory, and kill one of them. One checks that a real crowd still heats its directory. The lock's model has the new request, as `racing_to_create`.
+
+A second model attacked it on real mounts, with 400 races of `mkdir`, `mknod`, `symlink`, `O_EXCL`, `O_CREAT` and `rmdir`, and with lock files that were removed and renamed while a node was killed. It found nothing.
+Without the rule, the story of the race for a directory fails. That of the walks still passes, so it is no test of this rule.

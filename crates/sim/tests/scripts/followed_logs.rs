@@ -247,7 +247,11 @@ fn an_eager_follower_lets_appends_go_first_and_misses_none_though_an_appender_di
             };
             let work = async {
                 append_on_all(APPENDS / 3).await;
-                assert!(reads.get() < APPENDS, "{} reads beside {APPENDS} appends", reads.get());
+                assert!(
+                    reads.get() < APPENDS / 2,
+                    "{} reads beside {APPENDS} appends",
+                    reads.get()
+                );
                 let crash = async {
                     pause(50).await;
                     let victim = Host::Node(1 + seed as u16 % 3);
