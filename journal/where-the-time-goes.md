@@ -404,4 +404,3 @@ Under `perf`, the outside load's busy time was computing 53%, sending 15%, wakin
 
 **Why the last were last.** There is no long tail: the last node ends 0.04 to 0.1 s after the 90%. In three of those four runs, the tenth with the worst p99 hosted three or four times as many calls as the mean.
 In `bench render`, the slowest tasks mostly wait behind their process's earlier ones.
-
