@@ -93,6 +93,8 @@ pub(super) struct Handle {
     pub(super) tag: Option<Arc<Tag>>,
     /// Spans the pages that the kernel has asked for through it, if it can be mapped writable.
     faulted: Option<Range<u64>>,
+    /// When it first took the file's last page since it last rested, if it only reads.
+    last_page_taken: Option<Instant>,
     /// The count of write-backs when it was opened, and when each thread last read through it.
     opened_at: u64,
     last_reads: SmallVec<[(u32, u64); 1]>,
@@ -168,6 +170,7 @@ impl Handles {
             is_astray: false,
             tag: None,
             faulted: None,
+            last_page_taken: None,
             opened_at,
             last_reads,
         };
@@ -482,6 +485,20 @@ impl Handles {
 
     pub fn may_be_mapped_by_another_name(&self, inode: InodeId) -> bool {
         self.files.get(&inode).is_some_and(|file| !file.stacked.is_empty())
+    }
+
+    pub fn last_page_taken(&self, handle: u64) -> Option<Instant> {
+        self.handles.get(&handle)?.last_page_taken
+    }
+
+    pub fn note_last_page(&mut self, handle: u64) {
+        if let Some(it) = self.handles.get_mut(&handle).filter(|it| it.access == Access::Read) {
+            it.last_page_taken.get_or_insert_with(glockworks_runtime::now);
+        }
+    }
+
+    pub fn note_rest(&mut self, handle: u64) {
+        self.handles.entry(handle).and_modify(|it| it.last_page_taken = None);
     }
 
     pub fn can_write(&self, handle: u64) -> bool {

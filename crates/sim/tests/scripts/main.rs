@@ -6,6 +6,8 @@ mod audiences;
 mod bad_links;
 mod births;
 mod bridges;
+mod busy_logs;
+mod censuses;
 mod claims;
 mod contention;
 mod crashes;
