@@ -30,7 +30,7 @@ In those last three runs, the p99 of the first 2 s was 363, 458 and 702 ms, and 
 
 One cluster then started 18 new jobs of 2 s. The figure is the 400th slowest task, which would be the p99 of 20 s if no later one were slower. In brackets is the processor's ms for each task that ended within the 2 s.
 
-| In the order ABCDDCBA | ms |
+| In turn | ms |
 |---|---|
 | As it is | 330 (15.7), 394 (14.9), 349 (15.1), 647 (18.8), 901 (22.7) |
 | A host goes first after 100 calls in 50 ms, and not at its next beat | 747 (18.9), 561 (17.3), 478 (16.1), 770 (21.2), 687 (18.7) |
@@ -40,7 +40,7 @@ One cluster then started 18 new jobs of 2 s. The figure is the 400th slowest tas
 So one build's start varies by nearly three to one. Stolen time, at 0.2 to 3.7%, does not explain it, and I did not find what does. Later starts were slower, on a cluster that had more behind it.
 
 **My wrong guess** was [a busy host's priority](a-busy-host-goes-first.md). It can come half a second late, by the chance of a timer, and that half second is the worst. The rule that cures this (4a4e3ab4) showed no gain, and a worse median, so it was reverted.
-Presumably it also promotes frames' hosts, which then batch less. That was not counted. The store's loops may be worth another trial: none of their four starts was bad, but none beat the usual three best.
+Presumably it also promotes frames' hosts, which then batch less. That was not counted. The store's loops may be worth another trial: none of their four starts was bad, but none beat the best without them.
 
 ## A long run
 
@@ -57,4 +57,4 @@ Over 65 slots, the p99's rank went with a batch's time (0.72), and not with the 
 So the farm seems to have waited for the store's disk, which was offered about 500 MB/s. [Fewer bytes](what-a-note-costs.md#the-stores-bytes) would be the cure.
 
 **That is not proved.** A backlog also makes batches longer, and the disk was not timed by itself. The run changed [its switches](what-a-note-costs.md#each-part-at-the-peak) every slot, and one of them may have set a backlog off.
-The trial before it had also been ended for time, and had left its volume on that disk. The next trial should be a plain long run, beside one with the store in memory.
+The trial before it had also been ended for time, and had left files on that disk. The next trial should be a plain long run, beside one with the store in memory.
