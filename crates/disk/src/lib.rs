@@ -19,6 +19,7 @@ pub mod order;
 pub mod salvage;
 mod scratch;
 mod steps;
+pub mod trial;
 mod waits;
 
 pub use client::{StoreClient, waits_for_store};

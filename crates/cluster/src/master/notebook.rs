@@ -74,6 +74,11 @@ impl FileNotebook {
         let (errands, queue) = mpsc::channel::<Errand>();
         std::thread::Builder::new().name("notebook".into()).spawn(move || {
             for (place, page, done) in queue {
+                glockworks_disk::trial::set_real_time(glockworks_disk::trial::is("rRA"));
+                if glockworks_disk::trial::is("m") {
+                    _ = done.send(Ok(()));
+                    continue;
+                }
                 _ = done.send(file.write_all_at(&page, place).and_then(|()| file.sync_data()));
             }
         })?;

@@ -134,10 +134,13 @@ impl Life {
 
     /// Returns once no copy of the store that lacks the commits so far can be taken for the disk.
     pub(super) async fn confirm_commits(&self, by: Committers) -> Result<(), DiskError> {
-        if self.view.borrow().level < LEVEL_OF_0_8 || self.store_run().is_none() {
+        if self.view.borrow().level < LEVEL_OF_0_8
+            || self.store_run().is_none()
+            || glockworks_disk::trial::is("0")
+        {
             return Ok(());
         }
-        if by == Committers::Anybody {
+        if by == Committers::Anybody && !glockworks_disk::trial::is("f") {
             // Its answer, like any other, says how far the store has come.
             self.disk.flush().await?;
         }
@@ -158,6 +161,7 @@ impl Life {
     async fn gather_notes(&self, state: Witness) -> bool {
         let (notaries, fit) = (&self.notaries, self.notaries_at_hand());
         let needed = self.majority_of_masters(&self.view.borrow());
+        let needed = if glockworks_disk::trial::is("1") { 1 } else { needed };
         let Some((first, others)) = fit.split_at_checked(needed) else { return false };
         let lacks_it = |master: &&MasterId| !notaries.has_noted(**master, state);
         let enough = async || {

@@ -229,7 +229,7 @@ impl Log {
             let end = Cursor { run_id: self.run_id, position: start + length as u64 };
             // Without the receipt, rot in a batch that was confirmed would pass for a torn write.
             if !self.insist(|| self.ring.write(start, blocks))
-                || !self.insist(|| self.ring.save_receipt(end))
+                || !glockworks_disk::trial::is("x") && !self.insist(|| self.ring.save_receipt(end))
             {
                 return;
             }
@@ -248,6 +248,9 @@ impl Log {
             for waiter in waiters {
                 // The client may have gone.
                 let _ = waiter.send(());
+            }
+            if glockworks_disk::trial::is("BA") {
+                thread::sleep(Duration::from_micros(1500).saturating_sub(began.elapsed()));
             }
         }
     }
