@@ -146,7 +146,7 @@ enum Payload {
 
 /// A long write is aligned, to go straight to the disk. A short one is kept until a checkpoint.
 async fn read_data(stream: &SharedStream<'_>, length: usize) -> io::Result<Bytes> {
-    if length >= STREAMING_BYTES {
+    if length >= STREAMING_BYTES || length >= 32 << 10 && glockworks_disk::trial::is("W") {
         let mut buffer = Buffer::new(length);
         stream.read_payload(&mut &mut buffer[..], || ()).await?;
         return Ok(buffer.freeze());

@@ -419,7 +419,10 @@ impl Volume {
             Content::Data(data) => data,
             Content::Zeros(length) => return Ok(self.discard(offset, length as u32).await),
         };
-        let route = is_streaming(offset, &data).then_some(route);
+        let is_a_tile = glockworks_disk::trial::is("W")
+            && data.len() >= 32 << 10
+            && (offset as usize | data.len() | data.as_ptr().addr()).is_multiple_of(ALIGNMENT);
+        let route = (is_a_tile || is_streaming(offset, &data)).then_some(route);
         if offset % STRIPE_BYTES + data.len() as u64 <= STRIPE_BYTES {
             return self.write_part(offset, &data, Bytes::clone, route, lane).await;
         }
