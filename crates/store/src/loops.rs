@@ -97,7 +97,7 @@ impl Loops {
             let shares =
                 after.iter().zip(before).map(|(to, from)| (*to - from).div_duration_f64(elapsed));
             packing.review(&Vec::from_iter(shares));
-            let all = glockworks_disk::trial::is("L").then_some(self.loops.len());
+            let all = glockworks_disk::trial::is("LK").then_some(self.loops.len());
             self.in_use.store(all.unwrap_or(packing.in_use), Ordering::Relaxed);
         }
     }

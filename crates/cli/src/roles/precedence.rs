@@ -33,7 +33,33 @@ pub async fn take_while_hosting(observer: Rc<Observer>) {
     let switch = |is_ahead| {
         set_policy_of_all_threads(if is_ahead { libc::SCHED_RR } else { usual_policy });
     };
-    follow_load(&observer, switch).await;
+    let (wishes, is_ahead) = (std::cell::Cell::new([false; 2]), std::cell::Cell::new(false));
+    let wish = |rule: usize, wish| {
+        let mut all = wishes.get();
+        all[rule] = wish;
+        wishes.set(all);
+        let wish =
+            all[usize::from(glockworks_disk::trial::is("HK"))] && !glockworks_disk::trial::is("h");
+        if is_ahead.replace(wish) != wish {
+            switch(wish);
+        }
+    };
+    let by_the_beat = async {
+        let (mut looked_at, mut calls_before) = (now(), observer.calls_hosted());
+        let (mut busy_until, mut pause) = (looked_at, glockworks_runtime::BEAT);
+        loop {
+            glockworks_runtime::beat(pause).await;
+            let (now, calls) = (now(), observer.calls_hosted());
+            let rate = (calls - calls_before) as f64 / (now - looked_at).as_secs_f64();
+            pause = if rate < 500.0 { glockworks_runtime::BEAT } else { BUSY_WITHIN };
+            (looked_at, calls_before) = (now, calls);
+            if rate >= 2000.0 {
+                busy_until = now + BUSY_LASTS;
+            }
+            wish(0, now < busy_until);
+        }
+    };
+    tokio::join!(by_the_beat, follow_load(&observer, |it| wish(1, it)));
 }
 
 /// It goes by the calls, and not by a timer. One that is slow enough for an idle node misses the start of

@@ -74,7 +74,7 @@ impl FileNotebook {
         let (errands, queue) = mpsc::channel::<Errand>();
         std::thread::Builder::new().name("notebook".into()).spawn(move || {
             for (place, page, done) in queue {
-                glockworks_disk::trial::set_real_time(glockworks_disk::trial::is("rRA"));
+                glockworks_disk::trial::set_real_time(glockworks_disk::trial::is("rRK"));
                 if glockworks_disk::trial::is("m") {
                     _ = done.send(Ok(()));
                     continue;

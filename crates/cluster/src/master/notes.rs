@@ -99,7 +99,7 @@ impl Server {
         let mut due = now();
         loop {
             _ = timeout_at(due, self.scribe.is_asked.notified()).await;
-            glockworks_disk::trial::set_real_time(glockworks_disk::trial::is("RA"));
+            glockworks_disk::trial::set_real_time(glockworks_disk::trial::is("RK"));
             self.answer_askers(self.scribe.written.lock().await.as_ref());
             if now() >= due || !self.scribe.askers.borrow().is_empty() {
                 self.answer_askers(self.write_notes(0).await.as_ref());

@@ -123,6 +123,10 @@ impl Observer {
         Totals { calls_in_progress, ..self.totals.borrow().clone() }
     }
 
+    pub fn calls_hosted(&self) -> u64 {
+        self.totals.borrow().calls_hosted
+    }
+
     pub fn note_hosted_call(&self) {
         self.count(|totals| &mut totals.calls_hosted);
         if self.totals.borrow().calls_hosted == self.awaited_calls.get() {
