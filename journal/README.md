@@ -295,7 +295,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
 
 **Stale or wrong data**
-- [Access lists take a tree past its quota](bugs/access-lists-pass-quota.md)
 - [A crash can tear an asynchronous append](bugs/crash-tears-asynchronous-append.md)
 - [A rename on a node that is then fenced leaves other nodes the old path](bugs/cut-off-rename-leaves-old-path-for-good.md)
 - [A fenced node shows old access lists](bugs/failed-node-shows-old-list.md)
@@ -305,12 +304,9 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`getcwd` can give an old path just after another node's rename](bugs/getcwd-lags-behind-rename.md)
 - [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
-- [A later quota takes a tree's linked files out of its count](bugs/later-quota-takes-linked-files.md)
-- [An `O_TMPFILE` that is named as a quota's first count ends is never counted](bugs/link-at-end-of-count-escapes-quota.md)
-- [A file leaves its quota if it is linked into a tree that is being counted](bugs/link-into-counted-tree-leaves-its-quota.md)
 - [NFS gives a moved folder's old parent](bugs/nfs-gives-a-moved-folders-old-parent.md)
 - [A listing by NFS marks every file as used](bugs/nfs-listing-marks-every-file-as-used.md)
-- [A deleted file that is open when a quota is first set never counts](bugs/quota-misses-nameless-files.md)
+- [A tree's first count misses an open file whose last folder nobody knows](bugs/orphan-forgets-its-tree.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
 - [A node whose clock is behind hides its edits from `make`](bugs/slow-clock-hides-edit-from-make.md)
@@ -378,7 +374,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`rm -rf` of thousands of moved directories has taken over a minute](bugs/slow-removal-after-moves.md)
 - [One file that is out of reach holds up a node that rejoins](bugs/slow-reopen-holds-up-node.md)
 - [A call waited 22 s while an OSD caught up](bugs/slow-while-an-osd-catches-up.md)
-- [The mount of a snapshot that was taken during a quota's first count outgrows its memory budget](bugs/snapshot-mount-counts-quota-in-memory.md)
 - [A spared node returns late on a device](bugs/spared-node-returns-late-on-device.md)
 - [A starved program holds up other nodes](bugs/starved-caller-holds-up-other-nodes.md)
 - [Where only an agent fences the disk, a mount that is stopped as it begins costs the power](bugs/stopped-mount-loses-power-on-device.md)
@@ -441,7 +436,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Each snapshot that is looked into takes up to 8 GiB of the store's disk](bugs/reading-snapshots-fills-the-store.md)
 - [An `exec` gives `ETXTBSY`](bugs/refused-writer-refuses-exec.md)
 - [`remove` cannot be used on a gateway's mount](bugs/removal-on-gateway-ends-removals-for-good.md)
-- [A folder that another node removes under a job can go on counting against its quota](bugs/removed-directory-counts-for-good.md)
 - [A call in a removed directory can give another error than `ENOENT`](bugs/removed-directory-wrong-error.md)
 - [A removed inode behind `O_PATH` or a working directory gives `ESTALE`](bugs/removed-inode-gives-estale.md)
 - [A healthy node's rename, create or `stat` gives `ESTALE`](bugs/rename-behind-fencing-gives-estale.md)
@@ -476,6 +470,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Mappings show old data for good](bugs/aborted-connection-stale-mapping.md)
 - [An aborted mount counted as clean](bugs/aborted-mount-feeds-watchdog.md)
 - [A retired machine doubled the cost of syncs for good](bugs/absent-node-doubles-syncs.md)
+- [Access lists take a tree past its quota](bugs/access-lists-pass-quota.md)
 - [A machine that was added while the farm ran could not be fenced](bugs/added-machine-is-never-fenced.md)
 - [`snapshot adopt` took a volume from nodes that were waiting for their store](bugs/adopt-takes-live-volume.md)
 - [A cluster that adopts its disk back refuses it as old](bugs/adopted-back-disk-is-refused.md)
@@ -740,15 +735,18 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A range of user numbers that was given out after the mount could deny everybody record locks](bugs/late-user-numbers-deny-locks.md)
 - [A waiver that was granted late freed a mapped file](bugs/late-waiver-frees-mapped-file.md)
 - [A node that opened a file after another's lost store was not told](bugs/later-opener-misses-loss.md)
+- [A later quota takes a tree's linked files out of its count](bugs/later-quota-takes-linked-files.md)
 - [A later opener that writes is not told of a dead node's loss](bugs/later-writer-misses-loss.md): as on ext4
 - [A launcher's other jobs are killed](bugs/launchers-other-jobs-are-killed.md)
 - [A node that unmounted while flushes stalled was fenced](bugs/leaving-node-is-fenced.md)
 - [One bad bit in the ledger ended every daemon, or fenced every node](bugs/ledger-bit-ends-every-node.md)
 - [After a hot log is truncated or renamed, `sendfile` and mappings can miss its growth](bugs/leftover-host-lock-hides-growth.md)
 - [A mapping loses a store, and shows the bytes from before it again](bugs/lent-page-brings-old-bytes-back.md)
+- [An `O_TMPFILE` that is named as a quota's first count ends is never counted](bugs/link-at-end-of-count-escapes-quota.md)
 - [A `link` that found its file without a name](bugs/link-beside-unlink-gives-enoent.md)
 - [`link` can give `ENOENT` if its node stalls for a second](bugs/link-count-still-too-low.md)
 - [`link` gave `ENOENT` beside the removal of a name that the kernel had not counted](bugs/link-count-too-low.md)
+- [A file leaves its quota if it is linked into a tree that is being counted](bugs/link-into-counted-tree-leaves-its-quota.md)
 - [A check that overlaps a list's removal goes by the old mode](bugs/list-removal-lets-barred-user-in.md)
 - [A `flock` through a listing's descriptor held only within one node](bugs/listing-handle-lock-two-holders.md)
 - [A listing of a hot directory can be old just after its host changes](bugs/listing-misses-names-at-a-new-host.md)
@@ -928,6 +926,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`--unused-for 1y6m` meant a year and six minutes](bugs/purge-takes-months-for-minutes.md)
 - [A quota dropped the stores of a job that ended well](bugs/quota-drops-mapped-frame.md)
 - [`quota get` leaves out what a silent node has synced](bugs/quota-get-misses-silent-node.md)
+- [A deleted file that is open when a quota is first set never counts](bugs/quota-misses-nameless-files.md)
 - [`msync` gives `EIO` in races with no fault](bugs/races-fail-msync.md)
 - [Silent nodes kept dead masters in office](bugs/rack-loss-stops-farm.md)
 - [A read after a punch gave the old bytes](bugs/read-ahead-outlives-punch.md)
@@ -960,6 +959,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A removal that is resumed can gain root's rights](bugs/removal-gains-roots-rights.md)
 - [`remove --status` and `--resume` fail on a gateway or a read-only mount](bugs/removals-cannot-be-listed-read-only.md)
 - [`remove` said that it could not remove a tree, and then destroyed it](bugs/remove-says-it-cannot-but-destroys.md)
+- [A folder that another node removes under a job can go on counting against its quota](bugs/removed-directory-counts-for-good.md)
 - [An NFSv3 handle of a replaced file never went stale](bugs/removed-files-handle-takes-writes.md)
 - [A rename gave `EIO`, seconds after the kernel had refused its thread's last](bugs/rename-after-refused-rename-gives-eio.md)
 - [A rename waited for a truncate that had landed](bugs/rename-beside-truncate-stalls.md)
@@ -1077,6 +1077,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [SMB gives an open file's old time](bugs/smb-shows-old-time.md)
 - [A hot directory in a snapshot can have times from before its last change](bugs/snapshot-has-old-directory-times.md)
 - [A hot directory in a snapshot can have another time at each mount](bugs/snapshot-has-times-from-its-future.md)
+- [The mount of a snapshot that was taken during a quota's first count outgrows its memory budget](bugs/snapshot-mount-counts-quota-in-memory.md)
 - [`snapshot mount` reads another configuration than it was given](bugs/snapshot-mount-ignores-config-name.md)
 - [A snapshot on btrfs takes the store's reserve](bugs/snapshot-shares-stores-reserve.md)
 - [The store aborts when snapshots fill its host](bugs/snapshots-fill-store-aborts.md)
