@@ -221,6 +221,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Timing release 0.5.0](timing-release-0-5.md): every run of f5e8b610, in turn with two earlier releases, the floor and a local disk
 - [Waiting for a neighbour's tile](waiting-for-a-neighbours-tile.md): the holder of a span decides how long its neighbour waits
 - [Waiting only for a page's own writes](waiting-only-for-a-pages-own-writes.md): a tile's tail on a slow disk
+- [What a note costs, and the wakes that are left](what-a-note-costs.md): a task's events since syncs wait for the masters, the store's bytes, and what stands in the way of fewer wakes
 - [What a tile and the textures cost](what-a-tile-costs.md): every event of a tile and of a task's texture reads, and six changes that gained little
 - [What an append costs](what-an-append-costs.md): the calls, notices and commits of the main job's two appends, and why a node cannot batch its appends
 - [What is left to gain in reading](what-is-left-in-reading.md): why there is still no lock for a run of inodes, no thinner open and no smaller read-ahead; a walk's listings; two cures for a cold start that gained nothing
@@ -231,6 +232,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [What the rules for right answers cost](what-the-rules-cost.md): checksums, witnesses, commits at close and notes, timed together beside 0.6.0
 - [Where the main job's time goes](where-the-main-jobs-time-goes.md)
 - [Where the time goes](where-the-time-goes.md): the main job at full size beside its limit: phases, the long tail, computing and waiting, and why the last were last
+- [Why the peak is unsteady](why-the-peak-is-unsteady.md): fresh memory, the job's start and the store's disk each move the p99; two cures for the start gained nothing
 - [Windows for files that grow side by side](windows-for-growing-files.md): why checksums cost a texture's readers a leaf, and why the cure is in the allocator
 
 **Proof**
@@ -839,6 +841,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Some calls gave false errors on a kernel that shows no stacks](bugs/no-stacks-give-false-errors.md)
 - [A node that is stopped while the masters are away cannot leave](bugs/node-cannot-leave-without-masters.md)
 - [Nodes on the servers' machines were fenced with no fault caused](bugs/nodes-beside-servers-are-fenced.md)
+- [A master wrote its notes at a program's priority](bugs/notebook-waits-its-turn.md)
 - [The masters' notes refuse a store whose damaged log was given up on purpose](bugs/notes-refuse-skipped-log.md)
 - [A short pause while the disk's flushes stalled got a node fenced](bugs/notice-in-a-stall-fences-node.md)
 - [`format` waited for good on dm-multipath over NVMe](bugs/nvme-multipath-waits-for-good.md)
