@@ -199,7 +199,9 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Moves between directories: one host for both](moves-between-hot-directories.md)
 - [One call for a fault, and blocks by the stretch](one-call-for-a-fault.md): advances, and why a tile's writer does not write it to the disk
 - [TLS records in shared buffers](records-in-shared-buffers.md): rustls works in buffers that a thread's connections share; records of our own gained 2.5% more, and were left
+- [The round trips of an append](round-trips-of-an-append.md): why an append to the shared log took 60 ms on separate machines, and what is left of that
 - [Round trips on separate machines](round-trips-on-separate-machines.md)
+- [Runs of pages](runs-of-pages.md): who gets a page when neighbouring tiles are painted at once
 - [Scheduling, and groups of appends](scheduling-and-groups-of-appends.md): no scheduling of our own threads gained; writing appends at once did, at a price, and was not kept
 - [Searching only our own callers](searching-only-our-own-callers.md)
 - [Spans of pages, which split where nodes meet](spans-of-pages.md)
@@ -219,6 +221,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Timing release 0.5.0](timing-release-0-5.md): every run of f5e8b610, in turn with two earlier releases, the floor and a local disk
 - [Waiting for a neighbour's tile](waiting-for-a-neighbours-tile.md): the holder of a span decides how long its neighbour waits
 - [Waiting only for a page's own writes](waiting-only-for-a-pages-own-writes.md): a tile's tail on a slow disk
+- [What a note costs, and the wakes that are left](what-a-note-costs.md): a task's events since syncs wait for the masters, the store's bytes, and what stands in the way of fewer wakes
 - [What a tile and the textures cost](what-a-tile-costs.md): every event of a tile and of a task's texture reads, and six changes that gained little
 - [What an append costs](what-an-append-costs.md): the calls, notices and commits of the main job's two appends, and why a node cannot batch its appends
 - [What is left to gain in reading](what-is-left-in-reading.md): why there is still no lock for a run of inodes, no thinner open and no smaller read-ahead; a walk's listings; two cures for a cold start that gained nothing
@@ -229,6 +232,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [What the rules for right answers cost](what-the-rules-cost.md): checksums, witnesses, commits at close and notes, timed together beside 0.6.0
 - [Where the main job's time goes](where-the-main-jobs-time-goes.md)
 - [Where the time goes](where-the-time-goes.md): the main job at full size beside its limit: phases, the long tail, computing and waiting, and why the last were last
+- [Why the peak is unsteady](why-the-peak-is-unsteady.md): fresh memory, the job's start and the store's disk each move the p99; two cures for the start gained nothing
 - [Windows for files that grow side by side](windows-for-growing-files.md): why checksums cost a texture's readers a leaf, and why the cure is in the allocator
 
 **Proof**
@@ -295,7 +299,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
 
 **Stale or wrong data**
-- [Access lists take a tree past its quota](bugs/access-lists-pass-quota.md)
 - [A crash can tear an asynchronous append](bugs/crash-tears-asynchronous-append.md)
 - [A rename on a node that is then fenced leaves other nodes the old path](bugs/cut-off-rename-leaves-old-path-for-good.md)
 - [A fenced node shows old access lists](bugs/failed-node-shows-old-list.md)
@@ -305,12 +308,9 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`getcwd` can give an old path just after another node's rename](bugs/getcwd-lags-behind-rename.md)
 - [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
-- [A later quota takes a tree's linked files out of its count](bugs/later-quota-takes-linked-files.md)
-- [An `O_TMPFILE` that is named as a quota's first count ends is never counted](bugs/link-at-end-of-count-escapes-quota.md)
-- [A file leaves its quota if it is linked into a tree that is being counted](bugs/link-into-counted-tree-leaves-its-quota.md)
 - [NFS gives a moved folder's old parent](bugs/nfs-gives-a-moved-folders-old-parent.md)
 - [A listing by NFS marks every file as used](bugs/nfs-listing-marks-every-file-as-used.md)
-- [A deleted file that is open when a quota is first set never counts](bugs/quota-misses-nameless-files.md)
+- [A tree's first count misses an open file whose last folder nobody knows](bugs/orphan-forgets-its-tree.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
 - [A node whose clock is behind hides its edits from `make`](bugs/slow-clock-hides-edit-from-make.md)
@@ -360,11 +360,11 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One node's jobs can keep a folder's `flock` for good](bugs/one-node-keeps-a-folders-flock.md)
 - [A node with many open files grows past its memory budget](bugs/open-files-outgrow-memory-budget.md)
 - [A healthy node may be fenced](bugs/overlapping-faults-fence-nodes.md)
+- [Each overwrite of a shared file costs two calls for every node](bugs/overwrites-cost-grows-with-nodes.md)
 - [A healthy node is fenced](bugs/paused-node-is-fenced.md)
 - [A poor link slows the farm, and nobody is fenced](bugs/poor-links-are-not-graded.md)
 - [A mutex that inherits priority wakes no waiter on another node](bugs/priority-mutex-stays-on-its-node.md)
 - [A queued call that is woken over 32 times can outlast 30 s](bugs/queued-call-looks-young.md)
-- [A race to create one file slows every walk through its directory](bugs/race-to-create-slows-walks.md)
 - [A brief firewall that resets TCP and stops UDP gets a healthy node fenced](bugs/rejecting-firewall-fences-node.md)
 - [A very fast scan can take a node past its memory budget, and a rebuild a master](bugs/scan-exceeds-memory-budget.md)
 - [A watchdog can reset a machine that has only lost the disk](bugs/seek-makes-watchdog-reset-machine.md)
@@ -378,7 +378,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`rm -rf` of thousands of moved directories has taken over a minute](bugs/slow-removal-after-moves.md)
 - [One file that is out of reach holds up a node that rejoins](bugs/slow-reopen-holds-up-node.md)
 - [A call waited 22 s while an OSD caught up](bugs/slow-while-an-osd-catches-up.md)
-- [The mount of a snapshot that was taken during a quota's first count outgrows its memory budget](bugs/snapshot-mount-counts-quota-in-memory.md)
 - [A spared node returns late on a device](bugs/spared-node-returns-late-on-device.md)
 - [A starved program holds up other nodes](bugs/starved-caller-holds-up-other-nodes.md)
 - [Where only an agent fences the disk, a mount that is stopped as it begins costs the power](bugs/stopped-mount-loses-power-on-device.md)
@@ -441,7 +440,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Each snapshot that is looked into takes up to 8 GiB of the store's disk](bugs/reading-snapshots-fills-the-store.md)
 - [An `exec` gives `ETXTBSY`](bugs/refused-writer-refuses-exec.md)
 - [`remove` cannot be used on a gateway's mount](bugs/removal-on-gateway-ends-removals-for-good.md)
-- [A folder that another node removes under a job can go on counting against its quota](bugs/removed-directory-counts-for-good.md)
 - [A call in a removed directory can give another error than `ENOENT`](bugs/removed-directory-wrong-error.md)
 - [A removed inode behind `O_PATH` or a working directory gives `ESTALE`](bugs/removed-inode-gives-estale.md)
 - [A healthy node's rename, create or `stat` gives `ESTALE`](bugs/rename-behind-fencing-gives-estale.md)
@@ -476,6 +474,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Mappings show old data for good](bugs/aborted-connection-stale-mapping.md)
 - [An aborted mount counted as clean](bugs/aborted-mount-feeds-watchdog.md)
 - [A retired machine doubled the cost of syncs for good](bugs/absent-node-doubles-syncs.md)
+- [Access lists take a tree past its quota](bugs/access-lists-pass-quota.md)
 - [A machine that was added while the farm ran could not be fenced](bugs/added-machine-is-never-fenced.md)
 - [`snapshot adopt` took a volume from nodes that were waiting for their store](bugs/adopt-takes-live-volume.md)
 - [A cluster that adopts its disk back refuses it as old](bugs/adopted-back-disk-is-refused.md)
@@ -581,6 +580,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A burst of discards stalled the block store, leases included](bugs/discards-stall-leases.md)
 - [`down` and `umount -f` cut a long purge short](bugs/down-cuts-purge-short.md)
 - [One `du` empties a node's page cache](bugs/du-empties-the-page-cache.md)
+- [One eager reader cut a log's appends ninetyfold](bugs/eager-follower-collapses-a-logs-appends.md)
 - [Earlier bugs, which have no file of their own](bugs/earlier-bugs.md)
 - [A create in a hot directory can give `EEXIST` for a name that its host's failure undoes](bugs/eexist-for-a-name-that-is-undone.md)
 - [`statfs` left out a healthy node that the elder could not reach](bugs/elders-census-misses-a-node.md)
@@ -706,6 +706,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A hung node made a `chown` give `EIO` after it had taken effect](bugs/hung-node-holds-up-chown.md)
 - [A hung node was excused by waits that had nothing to do with it](bugs/hung-node-is-excused-too-long.md)
 - [Loans were too short for a program that frees a large inode](bugs/idle-lookup-fences-node.md)
+- [Idle nodes slowed every `find`](bugs/idle-nodes-slow-every-find.md)
 - [A raise that no node has seen is forgotten with etcd](bugs/idle-raise-is-forgotten.md)
 - [An interrupted repair leaves rescued files open to everybody](bugs/interrupted-repair-exposes-files.md)
 - [A wait that had been interrupted gave another process `EDEADLK`](bugs/interrupted-wait-gives-edeadlk.md)
@@ -740,15 +741,18 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A range of user numbers that was given out after the mount could deny everybody record locks](bugs/late-user-numbers-deny-locks.md)
 - [A waiver that was granted late freed a mapped file](bugs/late-waiver-frees-mapped-file.md)
 - [A node that opened a file after another's lost store was not told](bugs/later-opener-misses-loss.md)
+- [A later quota takes a tree's linked files out of its count](bugs/later-quota-takes-linked-files.md)
 - [A later opener that writes is not told of a dead node's loss](bugs/later-writer-misses-loss.md): as on ext4
 - [A launcher's other jobs are killed](bugs/launchers-other-jobs-are-killed.md)
 - [A node that unmounted while flushes stalled was fenced](bugs/leaving-node-is-fenced.md)
 - [One bad bit in the ledger ended every daemon, or fenced every node](bugs/ledger-bit-ends-every-node.md)
 - [After a hot log is truncated or renamed, `sendfile` and mappings can miss its growth](bugs/leftover-host-lock-hides-growth.md)
 - [A mapping loses a store, and shows the bytes from before it again](bugs/lent-page-brings-old-bytes-back.md)
+- [An `O_TMPFILE` that is named as a quota's first count ends is never counted](bugs/link-at-end-of-count-escapes-quota.md)
 - [A `link` that found its file without a name](bugs/link-beside-unlink-gives-enoent.md)
 - [`link` can give `ENOENT` if its node stalls for a second](bugs/link-count-still-too-low.md)
 - [`link` gave `ENOENT` beside the removal of a name that the kernel had not counted](bugs/link-count-too-low.md)
+- [A file leaves its quota if it is linked into a tree that is being counted](bugs/link-into-counted-tree-leaves-its-quota.md)
 - [A check that overlaps a list's removal goes by the old mode](bugs/list-removal-lets-barred-user-in.md)
 - [A `flock` through a listing's descriptor held only within one node](bugs/listing-handle-lock-two-holders.md)
 - [A listing of a hot directory can be old just after its host changes](bugs/listing-misses-names-at-a-new-host.md)
@@ -837,6 +841,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Some calls gave false errors on a kernel that shows no stacks](bugs/no-stacks-give-false-errors.md)
 - [A node that is stopped while the masters are away cannot leave](bugs/node-cannot-leave-without-masters.md)
 - [Nodes on the servers' machines were fenced with no fault caused](bugs/nodes-beside-servers-are-fenced.md)
+- [A master wrote its notes at a program's priority](bugs/notebook-waits-its-turn.md)
 - [The masters' notes refuse a store whose damaged log was given up on purpose](bugs/notes-refuse-skipped-log.md)
 - [A short pause while the disk's flushes stalled got a node fenced](bugs/notice-in-a-stall-fences-node.md)
 - [`format` waited for good on dm-multipath over NVMe](bugs/nvme-multipath-waits-for-good.md)
@@ -928,6 +933,8 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`--unused-for 1y6m` meant a year and six minutes](bugs/purge-takes-months-for-minutes.md)
 - [A quota dropped the stores of a job that ended well](bugs/quota-drops-mapped-frame.md)
 - [`quota get` leaves out what a silent node has synced](bugs/quota-get-misses-silent-node.md)
+- [A deleted file that is open when a quota is first set never counts](bugs/quota-misses-nameless-files.md)
+- [A race to create one file slows every walk through its directory](bugs/race-to-create-slows-walks.md)
 - [`msync` gives `EIO` in races with no fault](bugs/races-fail-msync.md)
 - [Silent nodes kept dead masters in office](bugs/rack-loss-stops-farm.md)
 - [A read after a punch gave the old bytes](bugs/read-ahead-outlives-punch.md)
@@ -960,6 +967,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A removal that is resumed can gain root's rights](bugs/removal-gains-roots-rights.md)
 - [`remove --status` and `--resume` fail on a gateway or a read-only mount](bugs/removals-cannot-be-listed-read-only.md)
 - [`remove` said that it could not remove a tree, and then destroyed it](bugs/remove-says-it-cannot-but-destroys.md)
+- [A folder that another node removes under a job can go on counting against its quota](bugs/removed-directory-counts-for-good.md)
 - [An NFSv3 handle of a replaced file never went stale](bugs/removed-files-handle-takes-writes.md)
 - [A rename gave `EIO`, seconds after the kernel had refused its thread's last](bugs/rename-after-refused-rename-gives-eio.md)
 - [A rename waited for a truncate that had landed](bugs/rename-beside-truncate-stalls.md)
@@ -1077,6 +1085,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [SMB gives an open file's old time](bugs/smb-shows-old-time.md)
 - [A hot directory in a snapshot can have times from before its last change](bugs/snapshot-has-old-directory-times.md)
 - [A hot directory in a snapshot can have another time at each mount](bugs/snapshot-has-times-from-its-future.md)
+- [The mount of a snapshot that was taken during a quota's first count outgrows its memory budget](bugs/snapshot-mount-counts-quota-in-memory.md)
 - [`snapshot mount` reads another configuration than it was given](bugs/snapshot-mount-ignores-config-name.md)
 - [A snapshot on btrfs takes the store's reserve](bugs/snapshot-shares-stores-reserve.md)
 - [The store aborts when snapshots fill its host](bugs/snapshots-fill-store-aborts.md)
