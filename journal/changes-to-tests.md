@@ -1700,6 +1700,7 @@ They no longer covered a reader with an `O_RDWR` handle, which [had broken](bugs
 |---|---|
 | The tests' NFS clients send from a port under 1024 | The gateway now refuses others. No check has changed |
 | `nfs-writes-folder-that-is-not-published` differs from the tester's script | The gateway now refuses to start, so it requires that refusal, follows its advice, and makes the same check twice |
+| `removal-on-gateway-ends-removals-for-good` lets the gateway's `remove` fail, if the tree then stays. No second reader has checked this | That `remove` now always fails, which left no verdict. The verdict on the farm's is the same, and 0.7.0 still shows it. `remove-is-refused-on-gateway` shows the refusal |
 | `lost-files-handle-gives-eio` makes its closed file with `mknod`, and `a_strangers_syncfs_does_not_use_up_the_error_of_a_program_whose_child_lost_a_change` truncates by path | Each must lose that change, and [a `close` now commits it](bugs/closed-truncate-comes-back.md). No check has changed |
 With [syncs that wait for the masters' notes](noting-the-disks-marks.md). A second model checked these three, and found each as strict as it can be now. The first old test did demand the loss. The second's `close` does wait for the mapped page: a node that was killed straight after it had saved the page. The third still has its node attached to the copy before the right folder comes, and still demands that it joins.
 | `lost-files-handle-gives-eio` makes its closed file with `mknod`, and `a_strangers_syncfs_does_not_use_up_the_error_of_a_program_whose_child_lost_a_change` truncates by path | Each must lose that change, and [a `close` now commits it](bugs/closed-truncate-comes-back.md). No check has changed. A second model checked both: the old ones needed a closed change to be lost, and the new ones still assert the loss before they judge |
@@ -1717,7 +1718,40 @@ With [the fixes for damage](bugs/write-on-rot-fences-its-node.md), checked by a 
 - `sim/power`'s test of the two stages failed beside [the forgetting of placed blocks](bugs/unreadable-block-stops-replay.md), only because none of its 40 seeds had a watchdog's reset. It keeps them and every assertion, and goes on to the next seeds until one has. No second reader has checked that.
 - The story `pauses_of_four_seconds_cost_a_node_nothing_while_they_are_rare` failed there too, at its check that the pauses were in the way: it left to luck whether the reader had the page. The reader now reads just before each pause. No second reader has checked that either.
 - `full-btrfs-aborts-store` and `snapshot-shares-stores-reserve` have a host of 1 GiB, since [their first 300 MiB need not fit in 700](bugs/btrfs-store-refuses-for-a-moment.md). Both fill it afterwards, as before. The first now asserts that, and the second no longer tries a refused write again.
+
+A second model read those two, the first two rows of the table above, and two tests of the purge. **Each is as strict as before.**
+
+- Both btrfs scripts judge only once the host is full, and each has lost an excuse or gained a check. The old host was too small for the scene.
+- The NFS clients keep every check. `nfs-writes-folder-that-is-not-published` takes only the refusal with its advice, and still shows the bug if the gateway starts.
+- `find-picks-files-just-read` demanded that read-only and `noatime` mounts record nothing, which was [the loss](bugs/purge-takes-files-read-quietly.md). It now demands the opposite, and still compares whole sets.
+- `a_scan_chooses_files_by_owner_and_age…` aged files with `utime`, which is [a fresh copy](bugs/purge-takes-fresh-copies.md). Each old check has an exact counterpart.
+
 With [the refusal of watchdogs that reset nothing](bugs/watchdog-that-cannot-reset-is-proof.md), checked by a second model.
 
 - The mock watchdog now answers the request for its abilities, as every real one does. No check has changed, so its scripts are as strict as before.
 - `watchdog-that-cannot-reset-is-proof` gave IPMI's device an option that Linux's does not declare, and so missed that it was always refused. It keeps its cases, and has two more.
+With [runs of pages](runs-of-pages.md). A second model has checked these three.
+
+- `task-counts-rise` also counts a crowded tile's lock requests. Its other checks have not changed.
+- The search of `coherence::checks` now gives up a lock that was granted at once if its request is dropped unpolled, as a node does. It has three more programs, and its windows go through `try_window`.
+- `a_page_belongs_to_the_nearest_fault_at_or_before_it` is new, and failed with one seed while its kernels dropped pages at random. It names the owner of each page, so they now keep them. The story of a crowd with a crash still drops them.
+
+The second model found the search as strict as before: a node's `acquire` makes its holder before the first poll, so the old model leaked one that a node does not.
+It ran the story again with pages dropped. Seed 17 fails only where it names the pages' owners, since the first painter ends with its neighbour's too. That costs time, and nothing promises otherwise, so the story was wrong. It did not trace which fault began that.
+
+It then changed this, which no second reader has checked:
+
+- `task-counts-rise` [measures its windows in tasks](counting-a-tasks-events.md#windows-of-tasks), 80 each, in place of 4 s at 20 tasks a second. `bench render --in-turn` no longer skips a task that is 10 s late, so the test judges no speed. Its load, seed, figures and margins have not changed.
+With [the eager follower's rest](bugs/eager-follower-collapses-a-logs-appends.md), by the second model that attacked it.
+
+- The eager follower's story passed with the rest taken out: it made 283 to 545 reads, and allowed 600. It now allows 300, and makes 25 to 115.
+- `whatever_fails_no_reader_misses_an_append_or_sees_what_the_log_never_has` only had its helpers split, and is as strict as before.
+- `full-btrfs-aborts-store` and `snapshot-shares-stores-reserve` have a host of 1 GiB, since [their first 300 MiB need not fit in 700](bugs/btrfs-store-refuses-for-a-moment.md). Both fill it afterwards, as before. The first now asserts that, and the second no longer tries a refused write again.
+With [the refusal of watchdogs that reset nothing](bugs/watchdog-that-cannot-reset-is-proof.md), checked by a second model.
+
+- The mock watchdog now answers the request for its abilities, as every real one does. No check has changed, so its scripts are as strict as before.
+- `watchdog-that-cannot-reset-is-proof` gave IPMI's device an option that Linux's does not declare, and so missed that it was always refused. It keeps its cases, and has two more.
+
+With [a snapshot that counts nothing](bugs/snapshot-mount-counts-quota-in-memory.md), not yet checked by a second model.
+
+- `snapshot-mount-counts-quota-in-memory` waited until the snapshot's count had ended, which is the bug itself. It now also fails if that count moves at all in 10 s. Its limit on memory is the same.
