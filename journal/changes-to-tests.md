@@ -1717,4 +1717,4 @@ With [the fixes for damage](bugs/write-on-rot-fences-its-node.md). No second rea
 With [the refusal of watchdogs that reset nothing](bugs/watchdog-that-cannot-reset-is-proof.md), checked by a second model.
 
 - The mock watchdog now answers the request for its abilities, as every real one does. No check has changed, so its scripts are as strict as before.
-- `watchdog-that-cannot-reset-is-proof` gave IPMI's device an option that Linux's does not declare, and so missed that it was always refused. It keeps its cases, and has two more.
+- `watchdog-that-cannot-reset-is-proof` gave IPMI's device an option that Linux's does not declare, and so missed that it was always refused. It keeps its cases, and has two more. A second model read them: both only add demands.

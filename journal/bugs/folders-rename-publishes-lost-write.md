@@ -33,3 +33,5 @@ A copy of the name for each create, and no event. While a loss is owed, a folder
 ## The tests
 
 [`folders-rename-publishes-lost-write`](../../tests/bugs/lost/folders-rename-publishes-lost-write.py), unchanged. [`folders-rename-publishes-new-frame`](../../tests/bugs/lost/folders-rename-publishes-new-frame.py) has closed files, a lost name, and the renames that must succeed.
+
+A second model attacked the fix with renames of folders higher up, and moved files, and found [that it used up the file's own error](folders-rename-uses-up-files-error.md).

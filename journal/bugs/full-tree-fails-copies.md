@@ -16,3 +16,5 @@ So is a process that has a writable mapping and also copies. Its system call doe
 **Cost.** One read of `/proc` for each refused fill, and nothing while there is room.
 
 **Test.** [The script](../../tests/bugs/wrong/full-tree-fails-copies.py).
+
+A second model attacked the fix, and found that [a store can race such a reader](store-races-reader-on-full-store.md).

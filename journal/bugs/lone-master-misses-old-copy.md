@@ -33,3 +33,5 @@ Survivors can still work on the copy under their own locks meanwhile. Both disks
 ## The test
 
 [`lone-master-misses-old-copy`](../../tests/bugs/lost/lone-master-misses-old-copy.py) failed without the fix. `sim/scripts/noted_syncs` holds that the right store is taken once the masters are back, that a blank master does not count, and that one master is enough for a node that had checked the store.
+
+A second model attacked the fix: with one master gone for good, a node died with the store and with none, one or both of the others, which came back in either order. It was replayed in all five cases.

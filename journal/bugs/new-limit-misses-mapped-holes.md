@@ -15,3 +15,5 @@ A model found it, as a tester. [Promised room](../promising-room.md) caused most
 **Cost.** One call to each node for each lowered limit. Nothing for a task.
 
 **Test.** [The script](../../tests/bugs/wrong/new-limit-misses-mapped-holes.py).
+
+A second model attacked the fix with a `chown` beside a mapping that was still faulting. The job stopped at the limit in 8 of 8 tries, and lost nothing.

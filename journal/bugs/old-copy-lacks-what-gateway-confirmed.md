@@ -23,3 +23,5 @@ Nothing for the farm's tasks. On the block store, each such change at a gateway 
 ## The test
 
 [`old-copy-lacks-what-gateway-confirmed`](../../tests/bugs/lost/old-copy-lacks-what-gateway-confirmed.py) tries six kinds of change. Without the fix all were answered while nothing could record them.
+
+A second model attacked the fix with one master and no etcd, and found [that it held up the farm](gateway-without-notes-holds-up-farm.md).

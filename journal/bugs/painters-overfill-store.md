@@ -23,3 +23,5 @@ It promises more only from what is free beyond 4 GiB, or beyond a quarter of a s
 **Cost.** Stores can take about half of the room that is kept for the journals' first lap. A new node's deletions then reach the store's reserve sooner. A task of the main job has no new event while its node has under 16 MiB promised. No time was measured.
 
 **Test.** [The script](../../tests/bugs/lost/painters-overfill-store.py). What something else takes from that disk [can still lose stores](store-that-fills-later-loses-stores.md), and so can writers on a small volume, whose journals are short.
+
+A second model attacked the fix: six nodes with fresh journals each stored 14 MiB on a full store, and then synced 11,000 changes. No store was lost, the host kept 46 MiB, and a fencing, a restart of the store and a deletion all worked.

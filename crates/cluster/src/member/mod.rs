@@ -172,6 +172,11 @@ impl Member {
         self.core.life.confirm_commits(by).await
     }
 
+    /// Whether [`Self::confirm_commits`] must do without most masters, and so may wait for long.
+    pub fn lacks_notaries(&self) -> bool {
+        self.core.life.lacks_notaries()
+    }
+
     /// For how long it may still answer from its caches. Zero is a pause, not an end.
     pub fn lease_left(&self) -> Duration {
         self.core.life.lease.left()

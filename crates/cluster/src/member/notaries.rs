@@ -185,10 +185,18 @@ impl Life {
         Ok(())
     }
 
+    fn notes_needed(&self) -> usize {
+        self.all_masters(&self.view.borrow()) / 2 + 1
+    }
+
+    pub(super) fn lacks_notaries(&self) -> bool {
+        self.has_syncs_noted() && self.notaries_at_hand().len() < self.notes_needed()
+    }
+
     /// Asks no more masters than must answer, unless one of those is late. False if too few do.
     async fn gather_notes(&self, state: Witness) -> bool {
         let (notaries, fit) = (&self.notaries, self.notaries_at_hand());
-        let needed = self.all_masters(&self.view.borrow()) / 2 + 1;
+        let needed = self.notes_needed();
         let Some((first, others)) = fit.split_at_checked(needed) else { return false };
         let lacks_it = |master: &&MasterId| !notaries.has_noted(**master, state);
         let enough = async || {

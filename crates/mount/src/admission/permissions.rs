@@ -23,6 +23,9 @@ impl<F: Operations> Context<F> {
         judged: &[InodeId],
         operation: impl AsyncFn(&Credentials) -> Result<T>,
     ) -> Result<T> {
+        if call.never_syncs {
+            Box::pin(self.filesystem.await_notaries()).await?;
+        }
         let header = call.request.header;
         let with_history = |most| {
             let protections = self.metadata.protections.borrow();

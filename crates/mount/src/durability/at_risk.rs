@@ -54,7 +54,7 @@ struct Listed {
     has_untold_loss: bool,
     /// Each thread with its slot, oldest first.
     authors: SmallVec<[(u32, usize); 1]>,
-    /// Where this node made the file. The next daemon does not learn that.
+    /// Where this node made the file, or last renamed it to. The next daemon does not learn that.
     made_at: Option<Rc<Name>>,
 }
 
@@ -98,7 +98,7 @@ impl AtRisk {
         }
     }
 
-    /// The files whose [`PUBLISHER`] has yet to be told, of those that were made in such a folder.
+    /// The files whose [`PUBLISHER`] has yet to be told, of those that were put in such a folder.
     pub fn incomplete_in(&self, is_such: impl Fn(InodeId) -> bool) -> Vec<(InodeId, Rc<Name>)> {
         let list = self.list.borrow();
         let Some(List { listed, owed, .. }) = list.as_ref() else { return Vec::new() };

@@ -123,7 +123,7 @@ pub(super) struct OpenFile {
     long_write: Option<LongWrite>,
     refused: Refused,
     cut: Cut,
-    /// If one of its opens here has made it, and it has not been removed here.
+    /// If it was made or renamed here while open, and has not been removed here.
     made_at: Option<Rc<Name>>,
     pub(super) losses: HeardLosses,
     pub(super) is_written_here: bool,

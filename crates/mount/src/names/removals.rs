@@ -6,6 +6,9 @@
 //! call goes ahead. But the kernel treats a directory that it believes removed as dead for good. So
 //! a name that it may take for a directory must stand for that one, or the call starts over.
 
+use std::rc::Rc;
+
+use bytes::Bytes;
 use glockworks_fs::interface::{
     Error, Expected, InodeId, MovedDirectory, Operations, RenameMode, Renamed, Result, Unlinked,
 };
@@ -154,6 +157,8 @@ impl<F: Operations> Names<F> {
         for inode in [Some(renamed.moved), renamed.exchanged].into_iter().flatten() {
             self.metadata.names.attributes_changed(inode);
         }
+        self.note_origin(renamed.moved, Some(to));
+        renamed.exchanged.inspect(|&other| self.note_origin(other, Some(from)));
         self.paths.walks.sightings.forget(from, renamed.moved);
         renamed.exchanged.inspect(|&other| self.paths.walks.sightings.forget(to, other));
         let (expected, mut tree) = (expected?, self.metadata.names.tree.borrow_mut());
@@ -201,7 +206,8 @@ impl<F: Operations> Names<F> {
         Ok(())
     }
 
-    /// A folder's new name publishes all beneath it. One refusal tells of them all.
+    /// A folder's new name publishes all beneath it. One refusal tells of them all. It may be a
+    /// stranger's, so each file's own rename is still refused.
     async fn refuse_if_it_holds_incomplete(&self, folder: InodeId) -> Outcome {
         let tree = &self.metadata.names.tree;
         if !tree.borrow().has(folder) {
@@ -214,8 +220,21 @@ impl<F: Operations> Names<F> {
             let found = self.resolve_if_able((made_at.0, &made_at.1)).await?;
             incomplete.extend(found.filter(|it| it.is_none_or(|it| it == file)).map(|_| file));
         }
-        let refusals = incomplete.into_iter().map(|file| self.refuse_if_incomplete(file));
-        Vec::from_iter(refusals).into_iter().collect()
+        for &file in &incomplete {
+            tracing::warn!(
+                inode = file.0,
+                "refused to rename the folder of a file that may have lost a write; write it again"
+            );
+            self.note_origin(file, None);
+        }
+        if incomplete.is_empty() { Ok(()) } else { Err(Errno::EIO.into()) }
+    }
+
+    fn note_origin(&self, file: InodeId, place: Option<Place>) {
+        // A slice would keep the whole request in memory.
+        let name = place.map(|(folder, name)| Rc::new((folder, Bytes::copy_from_slice(name))));
+        self.files.handles.borrow_mut().note_origin(file, name.clone());
+        self.pages.at_risk.note_origin(file, name);
     }
 
     /// Fails only in an outage. Any other failure gives `None`, and is the rename's to report.
@@ -330,8 +349,7 @@ impl<F: Operations> Names<F> {
         unlinked.inspect(|unlinked| self.paths.walks.sightings.forget(place, unlinked.inode));
         if let Some(Unlinked { inode, .. }) = unlinked.filter(|it| !it.has_other_names) {
             self.metadata.follower.note_end(inode);
-            self.files.handles.borrow_mut().note_origin(inode, None);
-            self.pages.at_risk.note_origin(inode, None);
+            self.note_origin(inode, None);
         }
         survivors(believed, unlinked).into_iter().for_each(|it| self.paths.recount(call, it));
     }

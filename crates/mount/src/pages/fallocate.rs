@@ -44,6 +44,9 @@ impl<F: Operations> FileData<F> {
             libc::FALLOC_FL_ZERO_RANGE => SpaceChange::Zero { keep_size },
             _ => return Err(Errno::EOPNOTSUPP.into()),
         };
+        if call.never_syncs {
+            Box::pin(self.cx.filesystem.await_notaries()).await?;
+        }
         self.merge_late_stores(inode, bytes.clone()).await?;
         self.drop_privileges(call).await?;
         let admit_size = async || match keep_size {
