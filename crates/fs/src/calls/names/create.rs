@@ -3,16 +3,17 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use glockworks_cluster::{Deferral, Mode};
+use glockworks_cluster::{Deadline, Deferral, Kind, LockError, Mode, Request, Wait};
 use glockworks_format::{FileType, Inode, inline};
 use glockworks_runtime::random;
 
 use super::borders::Borders;
 use super::{Names, links};
 use crate::access::{Credentials, ListKind};
-use crate::coherence::{InodeState, LockSet};
+use crate::coherence::{Held, InodeState, LockSet};
 use crate::hot::{Claimed, Wanted, Work};
 use crate::interface::{Attributes, Entry, Error, InodeId, NewInode};
+use crate::node::lock_of;
 use crate::setback::{Attempt, Setback};
 use crate::volume::attributes::{attributes_of, is_directory, now, require_sure, touch};
 use crate::volume::claimed::NameChange;
@@ -132,7 +133,13 @@ impl Names {
         let inode = self.node.next_inode().await?;
         // Nobody else knows of this lock, so it is outside the order.
         let held = self.locks.lock_exactly(inode, Mode::Exclusive).await?;
-        let directory = self.locks.lock(parent, Mode::Exclusive).await?;
+        let directory = match self.node.member.cached_mode(lock_of(Kind::Inode, parent)) {
+            Mode::Exclusive | Mode::Deferred => self.locks.lock(parent, Mode::Exclusive).await?,
+            Mode::Shared | Mode::Unlocked => {
+                let taken = Box::pin(self.take_unless_beaten(caller, parent, name)).await;
+                taken.inspect_err(|_| self.node.return_unused_inode(inode))?
+            }
+        };
         held.only_here.set(true);
         let new = &match judge(self, caller, &directory, new).await? {
             Ok(new) => new,
@@ -162,6 +169,49 @@ impl Names {
         Ok(self.locks.cacheable_name(&directory, self.locks.cacheable(&held, attributes)))
     }
 
+    /// Locks a directory for a create, unless another node makes the name first. A loser who took the
+    /// lock from the winner would count as a second writer, and turn the directory hot for every walk.
+    async fn take_unless_beaten(
+        self: &Rc<Self>,
+        caller: &Credentials,
+        parent: InodeId,
+        name: &[u8],
+    ) -> Attempt<Held> {
+        let (member, lock) = (&self.node.member, lock_of(Kind::Inode, parent));
+        let is_undisturbed =
+            || member.cached_mode(lock) == Mode::Shared && !member.is_called_back(lock);
+        if is_undisturbed() {
+            self.refuse_known_name(caller, parent, name).await?;
+        }
+        if is_undisturbed() {
+            let request = Request::new(Mode::Exclusive, Wait::ToOust(Deadline::current().end()));
+            match self.locks.acquire_inode(parent, request.with_deferral(Deferral::Accept)).await {
+                Err(LockError::WouldBlock { .. }) => {}
+                outcome => return Ok(outcome.map_err(Error::from)?),
+            }
+        } else if member.cached_mode(lock) == Mode::Shared {
+            // The minimum hold would let the look below come before the rival's turn.
+            member.release(lock).await;
+        }
+        self.refuse_known_name(caller, parent, name).await?;
+        Ok(self.locks.lock(parent, Mode::Exclusive).await?)
+    }
+
+    /// Only an early way out: the create itself looks again, as does a hot directory's host.
+    async fn refuse_known_name(
+        self: &Rc<Self>,
+        caller: &Credentials,
+        parent: InodeId,
+        name: &[u8],
+    ) -> Attempt<()> {
+        let directory = self.locks.lock(parent, Mode::Shared).await?;
+        if directory.is_deferred() {
+            return Ok(());
+        }
+        self.calls.check(caller, &directory, Credentials::may_search).await?;
+        self.find(&directory, name).await?.map_or(Ok(()), |_| Err(Error::Exists.into()))
+    }
+
     /// The file is an orphan from the start, so it is freed at its last close, or after a crash.
     pub(crate) async fn create_unnamed(
         self: &Rc<Self>,
@@ -172,17 +222,18 @@ impl Names {
         if FileType::of_mode(new.mode) != Some(FileType::Regular) {
             return Err(Error::Invalid.into());
         }
-        let directory = self.locks.lock(parent, Mode::Shared).await?;
-        let new = judge(self, caller, &directory, new).await??;
-        let above = self.calls.seen_under_lock(&directory).await?;
-        drop(directory);
         let inode = self.node.next_inode().await?;
         let held = self.locks.lock_exactly(inode, Mode::Exclusive).await?;
+        // Kept until the file is listed, or a quota's walker could pass both the directory and the list.
+        let directory = self.locks.lock(parent, Mode::Shared).await?;
         held.only_here.set(true);
+        let new = judge(self, caller, &directory, new).await?;
+        let new = new.inspect_err(|_| self.node.return_unused_inode(inode))?;
+        let above = self.calls.seen_under_lock(&directory).await?;
         let made = self.node.transact(|change| {
             make_inode(change, inode, &new, &above)?;
             change.inode_mut(inode)?.set_flag(Inode::NEVER_NAMED, true);
-            links::list_as_orphan(change, inode)?;
+            links::list_as_orphan(change, inode, parent)?;
             Ok(attributes_of(&change.inode(inode)?))
         });
         let attributes = made.await.inspect_err(|setback| {
@@ -271,6 +322,9 @@ impl Names {
     ) -> Attempt<Entry> {
         check_name(name)?;
         let borders = Borders::around(&self.calls, [parent; 2]).await?;
+        if borders.is_during_a_walk() {
+            Box::pin(self.hosts.prepare_for_new_payer(inode)).await;
+        }
         let _gate = self.pass_gate(parent).await?;
         let mut locks = LockSet::default();
         self.locks

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use glockworks_cluster::Mode::{Exclusive, Shared};
-use glockworks_cluster::{Kind, LockId, Mode, Wait};
+use glockworks_cluster::{Kind, LockId, Mode};
 
 use self::Call::*;
 use super::search::{FILE, Model, Node, Work, digest, explore};
@@ -20,6 +20,10 @@ enum Call {
     PatientWindow,
     /// A fill of the first, which claims the others.
     Fault(u64, u64, Mode),
+    /// A fill of the first, which guesses the others, and whether it tries for all of them first.
+    Run(u64, u64, bool),
+    /// A fill of the last, which claims the others.
+    Backwards(u64, u64),
     /// A read or a write, which caches nothing.
     Transfer(u64, u64, Mode),
     /// What `runs_to_lock` is there to prevent.
@@ -61,10 +65,17 @@ impl File {
         let taker = |mode| locks.taker(node, FILE, (mode, Purpose::Fill));
         let (first, mode, held) = match call {
             Window(first, end) => {
-                (first, Exclusive, taker(Exclusive).try_for(first..end, Wait::Try).await)
+                (first, Exclusive, taker(Exclusive).try_window(None, first..end, end - first).await)
             }
             PatientWindow => (0, Exclusive, taker(Exclusive).try_patiently(0..2, 2).await),
             Fault(first, end, mode) => (first, mode, taker(mode).claim(first..end).await),
+            Run(first, end, goes_on) => {
+                (first, Exclusive, taker(Exclusive).take_run(first..end, goes_on).await)
+            }
+            Backwards(first, end) => {
+                let held = taker(Exclusive).claim_backwards(first..end).await;
+                (end - held.as_ref().unwrap().count(), Exclusive, held)
+            }
             Transfer(first, end, mode) => (first, mode, taker(mode).take(first..end).await),
             TakeSpanTwice => {
                 let _earlier = taker(Exclusive).take(0..1).await;
@@ -80,7 +91,7 @@ impl File {
         self.check(node, pages.clone(), mode);
         match call {
             Transfer(_, end, _) => return assert_eq!(pages.end, end),
-            Fault(..) => assert!(!pages.is_empty()),
+            Fault(..) | Run(..) | Backwards(..) => assert!(!pages.is_empty()),
             _ => {}
         }
         self.cached.borrow_mut().extend(pages.map(|page| ((page, node.index), mode)));
@@ -117,7 +128,7 @@ impl Model for File {
     }
 }
 
-const PROGRAMS: [&[Call]; 9] = [
+const PROGRAMS: [&[Call]; 12] = [
     &[Window(0, 2), Close],
     &[Window(1, 3)],
     &[PatientWindow],
@@ -127,6 +138,9 @@ const PROGRAMS: [&[Call]; 9] = [
     &[Fault(1, 2, Shared)],
     &[Transfer(0, 2, Shared)],
     &[Transfer(1, 3, Exclusive)],
+    &[Run(0, 2, false)],
+    &[Run(1, 3, true)],
+    &[Backwards(0, 2)],
 ];
 
 #[test]
