@@ -853,3 +853,14 @@ In one of those two runs the store was seen within 0.2 s, and in the other the f
 
 The first two new bugs show at 5eb8357 too. The third came with [a fix](bugs/pinned-page-loses-store.md), in place of a silent loss.
 No run showed conflicting modes, a synced change lost, a call of over 30 s, a panic or an unclean `fsck`.
+
+## After the testers' mends of notes, promised room and long appends
+
+A model ran `check` for 11 minutes on four crowded cores: 25 runs, 1.47 million calls and 125 faults. Besides listed bugs, it found these.
+
+| Violation | Runs | Verdict |
+|---|---|---|
+| A ring's read goes past the end | 3 | [A new bug](bugs/ring-read-repeats-files-end.md), which 0.7.0 has too |
+| A ring's write gives `ECANCELED` | 2 | Not explained |
+| In `twin`, a `close` gives `EIO` | 1 | Not explained |
+| A node that was cut off and fenced works 7.9 s after the healing | 1 | Not explained; the machine was overloaded |
