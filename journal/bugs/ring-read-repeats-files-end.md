@@ -21,7 +21,7 @@ FUSE's path for asynchronous direct reads does not move it, so each further requ
 
 ## Left to try
 
-Trace the requests. If the guess holds, either have the kernel complete such reads asynchronously (`FUSE_ASYNC_DIO`), or answer the repeated request with no bytes.
+Trace the requests. If the guess holds, answer the repeated request with no bytes. `FUSE_ASYNC_DIO` might end it too, but [we rely on its absence](../what-a-request-leaves-out.md).
 
 ## The test
 
