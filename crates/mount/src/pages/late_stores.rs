@@ -514,7 +514,11 @@ impl<F: Operations> FileData<F> {
                 let is_seen = |id: &FrameId| pins.transfer_since(id.inode, id.page).is_some();
                 let given_up = self.retained().give_up_the_largest(is_seen);
                 let why = "too many pages are pinned; read into a mapping in smaller pieces";
-                given_up.into_iter().for_each(|inode| self.lose_late_stores(inode, why));
+                for inode in given_up {
+                    // A read that is still to be answered must not count on those frames.
+                    self.files.handles.borrow_mut().note_unretained(inode);
+                    self.lose_late_stores(inode, why);
+                }
             }
             if !self.retained().is_full() {
                 full_since = None;

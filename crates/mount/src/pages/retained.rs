@@ -447,6 +447,7 @@ impl Retained {
 
     /// Gives up the suspect frames of the files that have most, until the rest are within the limit.
     /// Returns those files. The pages that a transfer `is_seen` to have are spared, if they are few.
+    /// A frame that differs has a store whose call may have returned, so it stays until [`Self::let_go`].
     pub fn give_up_the_largest(&mut self, is_seen: impl Fn(&FrameId) -> bool) -> BTreeSet<InodeId> {
         let searches = self.searches;
         let seen = self.frames.keys().filter(|id| is_seen(id)).count();
@@ -470,7 +471,12 @@ impl Retained {
             left -= count;
             given_up.insert(inode);
         }
-        self.frames.retain(|id, entry| !(is_suspect(id, entry) && given_up.contains(&id.inode)));
+        let view = &mut View::for_pages(&WHOLE_FILE);
+        self.frames.retain(|id, entry| {
+            let goes = is_suspect(id, entry) && given_up.contains(&id.inode);
+            entry.is_unpinned |= goes;
+            !goes || entry.difference(view).is_some()
+        });
         given_up
     }
 
