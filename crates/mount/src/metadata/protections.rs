@@ -18,6 +18,7 @@ pub struct Protections {
     sides: FxHashMap<InodeId, Side>,
     /// That of the volume from which the sides were read.
     pub edition: Option<u64>,
+    has_doubted_root: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -227,6 +228,13 @@ impl Protections {
     /// For a change that no reply carries.
     pub fn require_install(&mut self, inode: InodeId) {
         self.records.entry(inode).and_modify(|record| record.certainty = Certainty::Doubtful);
+    }
+
+    /// Call after [`Self::show`]. No lookup brings the root, so its mode is 0 until the kernel keeps a reply.
+    pub fn doubt_root_once(&mut self, root: InodeId) {
+        if !std::mem::replace(&mut self.has_doubted_root, true) {
+            self.require_install(root);
+        }
     }
 
     /// Call when a change's reply has been sent, if no other that describes the inode is on its way.
