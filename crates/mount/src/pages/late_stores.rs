@@ -499,12 +499,16 @@ impl<F: Operations> FileData<F> {
                 let unsearched = self.files.handles.borrow().mappable_by(pins.passed_over());
                 let incomplete = pins.incomplete_since();
                 may_give_up = incomplete.is_none_or(|it| number - it + 1 >= INCOMPLETE_SEARCHES);
-                self.retained().end_search(|inode, page| {
+                let thinned = self.retained().end_search(|inode, page| {
                     let unknown = incomplete.filter(|_| unsearched.contains(&inode));
                     let suspicions =
                         [pins.transfer_since(inode, page), starved, counted(inode), unknown];
                     suspicions.into_iter().flatten().min()
                 });
+                // Short of room, it goes by looks alone, and one that is late misses a ring's read.
+                for inode in thinned.into_iter().filter(|_| must_let_go) {
+                    self.files.handles.borrow_mut().note_unretained(inode);
+                }
             }
             if may_give_up
                 && self.retained().is_full()

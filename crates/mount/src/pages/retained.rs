@@ -414,15 +414,20 @@ impl Retained {
 
     /// Lets go of the frames that two searches have looked at, since a thread that is running shows
     /// nothing. `suspected_since` gives the first search that saw a call that may still pin a page.
-    /// A frame that differs stays until [`Self::let_go`].
-    pub fn end_search(&mut self, suspected_since: impl Fn(InodeId, u64) -> Option<u64>) {
-        let view = &mut View::for_pages(&WHOLE_FILE);
+    /// A frame that differs stays until [`Self::let_go`]. Returns the files of all these.
+    pub fn end_search(
+        &mut self,
+        suspected_since: impl Fn(InodeId, u64) -> Option<u64>,
+    ) -> BTreeSet<InodeId> {
+        let (view, mut files) = (&mut View::for_pages(&WHOLE_FILE), BTreeSet::new());
         self.frames.retain(|id, entry| {
             let second_look = entry.searches_before + 2;
             entry.is_unpinned |= second_look <= self.searches
                 && suspected_since(id.inode, id.page).is_none_or(|first| first > second_look);
+            files.extend(entry.is_unpinned.then_some(id.inode));
             !entry.is_unpinned || entry.difference(view).is_some()
         });
+        files
     }
 
     /// For a node that is stopping, to whose files no more can be stored.
