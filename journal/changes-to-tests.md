@@ -1718,3 +1718,7 @@ With [the refusal of watchdogs that reset nothing](bugs/watchdog-that-cannot-res
 
 - The mock watchdog now answers the request for its abilities, as every real one does. No check has changed, so its scripts are as strict as before.
 - `watchdog-that-cannot-reset-is-proof` gave IPMI's device an option that Linux's does not declare, and so missed that it was always refused. It keeps its cases, and has two more.
+
+With [the fix for a starved head of a queue](bugs/starved-head-hides-long-queue.md), not checked by a second model.
+
+- `short_waits_make_a_long_queue_for_their_inode_but_no_jam` demanded that a queue be forgotten within 2 s, which was the bug. It now demands that within 4 s, and a new test that it is remembered for nearly 3.

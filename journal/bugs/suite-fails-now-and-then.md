@@ -96,3 +96,14 @@ The failed run's logs were not kept. It has the same message and time as the han
 
 The queue now ends its builds before any test starts, and runs the scripts that pin pages, and then the tests of open bugs, after all others. No test changed for that.
 A first set of fixes for 0.8.0 failed its run and was not kept. Neither its commits nor the run's output were saved. Its own last whole run had failed nine tests, on a host that took up to 44% of the processors. Most of those made many files, and each `close` of a new file had begun to commit.
+
+## A whole run on a starved machine, before 0.8.0
+
+It was of 5b681947, at loads of 100 to 200. Five of 1,192 failed.
+
+| Test | Cause |
+|---|---|
+| `reads_and_writes_do_what_was_asked…` | Two bugs, now fixed: [a lost read](ring-read-counts-on-lost-frames.md) and [an `EAGAIN`](growth-skips-retiring-old-end.md) |
+| `long-queue-outlasts-deadline` | [A bug, now fixed](starved-head-hides-long-queue.md) |
+| `a_node_judges_by_the_owners_and_modes…` | [A bug, now fixed](first-look-at-root-is-refused.md) |
+| `full-btrfs-aborts-store` and `snapshot-shares-stores-reserve` | [Their btrfs was too small](btrfs-store-refuses-for-a-moment.md) |

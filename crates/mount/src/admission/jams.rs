@@ -21,6 +21,12 @@ const LULL: Duration = Duration::from_secs(1);
 /// Calls that come out of the kernel's queues for this long show that there is a real queue.
 const STEADY_ARRIVALS: Duration = Duration::from_secs(5);
 
+/// The head of a queue can be short of a processor. A run must outlive that, or the calls behind
+/// would count as young.
+fn lull(has_a_queue: bool) -> Duration {
+    if has_a_queue { RELIEF } else { LULL }
+}
+
 /// Which waits make up a run.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Waits {
@@ -45,8 +51,9 @@ impl Jams {
         now: Instant,
     ) {
         self.0.retain(|_, &mut (_, end)| now < end);
+        let end = now + lull(self.0.contains_key(&Waits::Queued));
         for (inode, came, user) in waiting {
-            self.note([Waits::For(inode), Waits::All], came, now + LULL);
+            self.note([Waits::For(inode), Waits::All], came, end);
             if let Some(user) = user.filter(|_| now - came >= LONG_WAIT) {
                 self.note_long_wait(user, came, now);
             }
@@ -66,7 +73,7 @@ impl Jams {
 
     /// Call after [`Self::observe`], if a call that is waiting has come out of a queue in the kernel.
     pub fn note_queued_call(&mut self, now: Instant) {
-        self.0.entry(Waits::Queued).or_insert((now, now)).1 = now + LULL;
+        self.note([Waits::Queued], now, now + lull(self.has_a_moving_queue(now)));
     }
 
     /// Short waits keep a call queued for long only if many are ahead of it, and those come here first.
@@ -80,7 +87,7 @@ impl Jams {
         self.note([Waits::LongOf(user), Waits::Long], came, now + RELIEF);
     }
 
-    fn note(&mut self, runs: [Waits; 2], came: Instant, end: Instant) {
+    fn note(&mut self, runs: impl IntoIterator<Item = Waits>, came: Instant, end: Instant) {
         runs.into_iter().for_each(|waits| self.0.entry(waits).or_insert((came, end)).1 = end);
     }
 
@@ -142,7 +149,7 @@ mod tests {
         assert_eq!(jams.earliest_in_a_queue(at(121)), at(100));
         assert!(jams.has_long_queue(FILE, at(121)) && !jams.has_long_queue(FILE + 1, at(121)));
         assert!(!jams.has_caught(USER, at(121)));
-        assert_eq!(jams.earliest_in_a_queue(at(122)), at(122) - ONE_FAILURE);
+        assert_eq!(jams.earliest_in_a_queue(at(124)), at(124) - ONE_FAILURE);
     }
 
     #[test]
@@ -151,6 +158,13 @@ mod tests {
         jams.note_queued_call(at(120));
         assert!(!jams.has_long_queue(FILE, at(121)));
         assert_eq!(jams.earliest_in_a_queue(at(121)), at(121) - ONE_FAILURE);
+    }
+
+    #[test]
+    fn a_long_queue_outlives_a_starved_head_but_not_for_ever() {
+        let jams = after_waits_of(Duration::from_millis(50), true);
+        assert!(jams.has_long_queue(FILE, at(123)) && !jams.has_long_queue(FILE, at(124)));
+        assert_eq!(jams.earliest_in_a_queue(at(123)), at(100));
     }
 
     #[test]

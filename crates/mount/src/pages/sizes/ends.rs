@@ -10,6 +10,8 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::Shared;
 use glockworks_fs::interface::InodeId;
 use glockworks_machine::linux::blocking::Lane;
 use glockworks_machine::{OwnFile, Worker};
@@ -35,17 +37,42 @@ pub struct Ends {
     /// The files that have had a handle which writes at offsets. Logs are spared our calls.
     overwritten: FxHashSet<InodeId>,
     /// Those for whose lock a call of ours is under way.
-    being_locked: FxHashSet<InodeId>,
+    being_locked: FxHashMap<InodeId, Touch>,
+}
+
+/// A call of ours that takes the kernel's lock on a file.
+#[derive(Clone)]
+struct Touch {
+    thread: Shared<oneshot::Receiver<u32>>,
+    end: Shared<oneshot::Receiver<()>>,
 }
 
 impl SizeCache {
     /// Call once the kernel has another node's change of the size. Ends when the older sizes have
     /// been forgotten, unless a call has the kernel's lock: that may be waiting for the other node.
     pub async fn retire_old_ends(&self, inode: InodeId) {
-        let bounds = self.size_bounds(inode);
-        if !self.ends().needs_the_lock(inode, bounds) || !self.ends().being_locked.insert(inode) {
+        let are_old = || {
+            let bounds = self.size_bounds(inode);
+            self.ends().needs_the_lock(inode, bounds)
+        };
+        if !are_old() {
             return;
         }
+        let retire = async {
+            // One that is under way may have been answered before this change.
+            let earlier = self.ends().being_locked.get(&inode).cloned();
+            if let Some(earlier) = earlier
+                && !(self.outwait(earlier).await && are_old())
+            {
+                return;
+            }
+            let later = self.ends().being_locked.get(&inode).cloned();
+            self.outwait(later.unwrap_or_else(|| self.take_the_lock(inode))).await;
+        };
+        let _is_starved = timeout(LONGEST_START, retire).await;
+    }
+
+    fn take_the_lock(&self, inode: InodeId) -> Touch {
         let (own, file) = (self.gateway.own_calls.clone(), (inode, self.gateway.node_of(inode)));
         let (running, runner) = oneshot::channel();
         let touched = self.gateway.machine.start(async move |worker| {
@@ -54,13 +81,20 @@ impl SizeCache {
             let _is_refused = own.make(worker, file, (Purpose::Probe, libc::O_PATH), touch).await;
         });
         let (cache, (done, end)) = (self.shared(), oneshot::channel::<()>());
+        let touch = Touch { thread: runner.shared(), end: end.shared() };
+        self.ends().being_locked.insert(inode, touch.clone());
         spawn(async move {
             touched.await;
             cache.ends().being_locked.remove(&inode);
             drop(done);
         });
+        touch
+    }
+
+    /// Returns false as soon as it is seen to be queued for the lock.
+    async fn outwait(&self, Touch { thread, end }: Touch) -> bool {
         let is_queued = async {
-            let Ok(thread) = runner.await else { return };
+            let Ok(thread) = thread.await else { return };
             let look = async move |worker: &dyn Worker| waits_for_a_lock(worker, thread).await;
             sleep(LOOK_INTERVAL).await;
             while !self.gateway.machine.start_in(Lane::Look, look).await {
@@ -69,8 +103,8 @@ impl SizeCache {
         };
         tokio::select! {
             biased;
-            _ = timeout(LONGEST_START, end) => {}
-            () = is_queued => {}
+            _ = end => true,
+            () = is_queued => false,
         }
     }
 }
