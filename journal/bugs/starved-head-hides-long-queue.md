@@ -25,4 +25,7 @@ A queue that has ended is believed in for 2 s longer. A head that gets no proces
 
 ## The test
 
-[`starved-head-hides-long-queue`](../../tests/bugs/stuck/starved-head-hides-long-queue.py), and `a_long_queue_outlives_a_starved_head_but_not_for_ever` in `crates/mount/src/admission/jams.rs`.
+`a_long_queue_outlives_a_starved_head_but_not_for_ever` in `crates/mount/src/admission/jams.rs`.
+
+A script that starves the callers is in efed5676. With the fix, its longest call took 28.2 s. It failed beside 24 busy loops and three other tests on four cores, and so did `long-queue-outlasts-deadline`, with 243 of 250 calls ended.
+Nothing bounds how long the script starves its callers on a busy machine, so it is not in the suite.
