@@ -103,7 +103,7 @@ It was of 5b681947, at loads of 100 to 200. Five of 1,192 failed.
 
 | Test | Cause |
 |---|---|
-| `reads_and_writes_do_what_was_asked…` | Two bugs, now fixed: [a lost read](ring-read-counts-on-lost-frames.md) and [an `EAGAIN`](growth-skips-retiring-old-end.md) |
+| `reads_and_writes_do_what_was_asked…` | [A lost read](starved-ring-read-is-lost.md), which is open, and [an `EAGAIN`](growth-skips-retiring-old-end.md), now fixed |
 | `long-queue-outlasts-deadline` | [A bug, now fixed](starved-head-hides-long-queue.md) |
 | `a_node_judges_by_the_owners_and_modes…` | [A bug, now fixed](first-look-at-root-is-refused.md) |
 | `full-btrfs-aborts-store` and `snapshot-shares-stores-reserve` | [Their btrfs was too small](btrfs-store-refuses-for-a-moment.md) |

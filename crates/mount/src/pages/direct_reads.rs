@@ -170,7 +170,6 @@ impl<F: Operations> FileData<F> {
         !handles.was_written_back_since(file, began)
             || !self.gateway.kernel.get().writes_from_copies
                 && !handles.has_unretained_since(file, began)
-                && !retained.is_filling_up()
                 && retained.is_undisturbed(file)
                 && retained
                     .frames_among(file, &WHOLE_FILE)

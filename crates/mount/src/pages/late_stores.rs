@@ -499,16 +499,12 @@ impl<F: Operations> FileData<F> {
                 let unsearched = self.files.handles.borrow().mappable_by(pins.passed_over());
                 let incomplete = pins.incomplete_since();
                 may_give_up = incomplete.is_none_or(|it| number - it + 1 >= INCOMPLETE_SEARCHES);
-                let thinned = self.retained().end_search(|inode, page| {
+                self.retained().end_search(|inode, page| {
                     let unknown = incomplete.filter(|_| unsearched.contains(&inode));
                     let suspicions =
                         [pins.transfer_since(inode, page), starved, counted(inode), unknown];
                     suspicions.into_iter().flatten().min()
                 });
-                // Short of room, it goes by looks alone, and one that is late misses a ring's read.
-                for inode in thinned.into_iter().filter(|_| must_let_go) {
-                    self.files.handles.borrow_mut().note_unretained(inode);
-                }
             }
             if may_give_up
                 && self.retained().is_full()
@@ -518,11 +514,7 @@ impl<F: Operations> FileData<F> {
                 let is_seen = |id: &FrameId| pins.transfer_since(id.inode, id.page).is_some();
                 let given_up = self.retained().give_up_the_largest(is_seen);
                 let why = "too many pages are pinned; read into a mapping in smaller pieces";
-                for inode in given_up {
-                    // A read that is still to be answered must not count on those frames.
-                    self.files.handles.borrow_mut().note_unretained(inode);
-                    self.lose_late_stores(inode, why);
-                }
+                given_up.into_iter().for_each(|inode| self.lose_late_stores(inode, why));
             }
             if !self.retained().is_full() {
                 full_since = None;

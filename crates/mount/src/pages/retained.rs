@@ -414,20 +414,15 @@ impl Retained {
 
     /// Lets go of the frames that two searches have looked at, since a thread that is running shows
     /// nothing. `suspected_since` gives the first search that saw a call that may still pin a page.
-    /// A frame that differs stays until [`Self::let_go`]. Returns the files of all these.
-    pub fn end_search(
-        &mut self,
-        suspected_since: impl Fn(InodeId, u64) -> Option<u64>,
-    ) -> BTreeSet<InodeId> {
-        let (view, mut files) = (&mut View::for_pages(&WHOLE_FILE), BTreeSet::new());
+    /// A frame that differs stays until [`Self::let_go`].
+    pub fn end_search(&mut self, suspected_since: impl Fn(InodeId, u64) -> Option<u64>) {
+        let view = &mut View::for_pages(&WHOLE_FILE);
         self.frames.retain(|id, entry| {
             let second_look = entry.searches_before + 2;
             entry.is_unpinned |= second_look <= self.searches
                 && suspected_since(id.inode, id.page).is_none_or(|first| first > second_look);
-            files.extend(entry.is_unpinned.then_some(id.inode));
             !entry.is_unpinned || entry.difference(view).is_some()
         });
-        files
     }
 
     /// For a node that is stopping, to whose files no more can be stored.
@@ -452,7 +447,6 @@ impl Retained {
 
     /// Gives up the suspect frames of the files that have most, until the rest are within the limit.
     /// Returns those files. The pages that a transfer `is_seen` to have are spared, if they are few.
-    /// A frame that differs has a store whose call may have returned, so it stays until [`Self::let_go`].
     pub fn give_up_the_largest(&mut self, is_seen: impl Fn(&FrameId) -> bool) -> BTreeSet<InodeId> {
         let searches = self.searches;
         let seen = self.frames.keys().filter(|id| is_seen(id)).count();
@@ -476,12 +470,7 @@ impl Retained {
             left -= count;
             given_up.insert(inode);
         }
-        let view = &mut View::for_pages(&WHOLE_FILE);
-        self.frames.retain(|id, entry| {
-            let goes = is_suspect(id, entry) && given_up.contains(&id.inode);
-            entry.is_unpinned |= goes;
-            !goes || entry.difference(view).is_some()
-        });
+        self.frames.retain(|id, entry| !(is_suspect(id, entry) && given_up.contains(&id.inode)));
         given_up
     }
 
