@@ -12,6 +12,7 @@ use crate::hot::{Answer, Reply, Work};
 use crate::interface::Error;
 use crate::peers::allowances::{hear_of_table, report_counts, serve_draw};
 use crate::peers::messages::Message;
+use crate::peers::orphans::own_orphans;
 use crate::setback::Setback;
 
 fn encode(answer: &impl Serialize) -> Bytes {
@@ -91,6 +92,14 @@ pub(crate) fn start_serving(reaper: &Rc<Reaper>) {
                 (Some(reaper), Ok(Message::Count(orphans))) => {
                     return encode(&reaper.answer_census(orphans).await);
                 }
+                (Some(reaper), Ok(Message::CountAndKeepStill)) => {
+                    let count = reaper.answer_census(Vec::new()).await;
+                    return encode(&(count, reaper.node.stillness.promise(caller)));
+                }
+                (Some(reaper), Ok(Message::Stirred)) => {
+                    reaper.hear_of_stirring(caller);
+                    return Bytes::new();
+                }
                 (Some(reaper), Ok(Message::CountAll(orphans))) => {
                     return encode(&Box::pin(reaper.count_for_another(orphans)).await);
                 }
@@ -124,6 +133,9 @@ pub(crate) fn start_serving(reaper: &Rc<Reaper>) {
                 (Some(reaper), Ok(Message::CallInPromises(budget))) => {
                     reaper.hosts.call_in_promises(Some(budget)).await;
                     return Bytes::new();
+                }
+                (Some(reaper), Ok(Message::Orphans { from })) => {
+                    return encode(&Box::pin(own_orphans(&reaper.peers, from)).await.ok());
                 }
                 (Some(reaper), Ok(Message::Unwalked(top, inode))) => {
                     reaper.peers.unwalked.add(top, inode);
