@@ -396,6 +396,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One node's crash kills a locked file's mappers on healthy nodes](bugs/crash-kills-other-nodes-mappers.md)
 - [After a crash, a sync gives `EIO` though nothing was lost](bugs/crash-raises-false-alarm.md)
 - [A `chown` on a node that is then fenced is never announced](bugs/cut-off-chown-is-never-announced.md)
+- [A damaged inode ends an SMB connection](bugs/damaged-inode-ends-smb-connection.md)
 - [A dead node's clean pages fail another node's sync](bugs/dead-mapper-fails-others-sync.md)
 - [An open file description's lock is misreported](bugs/description-lock-is-misreported.md)
 - [A healthy node's move once gave `EIO` after 2.7 s, beside a cut link](bugs/early-eio-beside-cut.md)
@@ -439,7 +440,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [After a rack is lost, calls on the survivors can fail](bugs/rack-loss-fails-calls.md)
 - [Each snapshot that is looked into takes up to 8 GiB of the store's disk](bugs/reading-snapshots-fills-the-store.md)
 - [An `exec` gives `ETXTBSY`](bugs/refused-writer-refuses-exec.md)
-- [`remove` cannot be used on a gateway's mount](bugs/removal-on-gateway-ends-removals-for-good.md)
+- [`remove` cannot be used in a published folder](bugs/remove-is-refused-on-gateway.md)
 - [A call in a removed directory can give another error than `ENOENT`](bugs/removed-directory-wrong-error.md)
 - [A removed inode behind `O_PATH` or a working directory gives `ESTALE`](bugs/removed-inode-gives-estale.md)
 - [A healthy node's rename, create or `stat` gives `ESTALE`](bugs/rename-behind-fencing-gives-estale.md)
@@ -683,6 +684,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`grow` wipes live files if both superblocks have gone back and the group map is damaged](bugs/grow-still-wipes-live-groups.md)
 - [`grow` wiped live groups if both superblocks had gone back](bugs/grow-wipes-live-groups.md)
 - [A device that returns after a growth is taken for another](bugs/grown-device-is-never-reopened.md)
+- [`hand-over` made files that had just been read look unused](bugs/hand-over-forgets-recorded-opens.md)
 - [A fenced mount goes on writing a folder that has been handed over](bugs/hand-over-misses-a-fenced-mount.md)
 - [A deleted file's handle fitted a new file once in 4 million uses of its sector](bugs/handle-names-another-file.md)
 - [A deleted file was freed though `O_PATH` held it by its handle](bugs/handles-path-descriptor-loses-deleted-file.md)
@@ -927,6 +929,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A punch zeroes a store that follows an `mprotect`](bugs/punch-zeroes-store-after-mprotect.md)
 - [A punch zeroed a store that followed an `mremap`](bugs/punch-zeroes-store-after-mremap.md)
 - [A purge chooses symbolic links that are in use](bugs/purge-chooses-links-in-use.md)
+- [The purge took files that had been read within its time](bugs/purge-misses-a-days-later-opens.md)
 - [The purge deleted a file that had once been hot, and had just been read](bugs/purge-takes-file-that-was-hot.md)
 - [The purge deleted files that were read on a read-only or `noatime` mount, or through an overlay](bugs/purge-takes-files-read-quietly.md)
 - [The purge deleted files that had just been copied](bugs/purge-takes-fresh-copies.md)
@@ -965,6 +968,8 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [After a read-only remount, `syncfs` and `umount` hid a loss](bugs/remount-hides-loss.md)
 - [A snapshot that is remounted `rw` takes writes, and loses them](bugs/remounted-snapshot-loses-writes.md)
 - [A removal that is resumed can gain root's rights](bugs/removal-gains-roots-rights.md)
+- [A `remove` on a gateway ended the farm's removals for good](bugs/removal-on-gateway-ends-removals-for-good.md)
+- [`remove --status` listed the removals in mounted snapshots](bugs/removals-are-listed-from-snapshots.md)
 - [`remove --status` and `--resume` fail on a gateway or a read-only mount](bugs/removals-cannot-be-listed-read-only.md)
 - [`remove` said that it could not remove a tree, and then destroyed it](bugs/remove-says-it-cannot-but-destroys.md)
 - [A folder that another node removes under a job can go on counting against its quota](bugs/removed-directory-counts-for-good.md)
@@ -1070,6 +1075,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Samba granted a far lock that the node had refused](bugs/smb-far-lock-is-not-held.md)
 - [An SMB flush of a lost write is never answered](bugs/smb-flush-is-never-answered.md)
 - [Symbolic links cannot be used by SMB](bugs/smb-links-are-refused.md)
+- [An SMB listing was short when the gateway's own process was killed](bugs/smb-listing-is-short-when-gateway-is-killed.md)
 - [A listing by SMB leaves names out during a fault](bugs/smb-listing-leaves-names-out-in-a-fault.md)
 - [`F_GETLK` by SMB turns its caller's exclusive lock into a shared one](bugs/smb-lock-test-weakens-lock.md): as on ext4
 - [A name in another case is not found by SMB](bugs/smb-other-case-is-refused.md)
