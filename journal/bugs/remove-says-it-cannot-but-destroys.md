@@ -23,3 +23,5 @@ Nothing in a task.
 ## The test
 
 `remove-says-it-cannot-but-destroys`.
+
+A second model attacked the fix with 12 kills and fencings in the middle of 30 removals. No tree went that it had said it could not remove.

@@ -25,3 +25,5 @@ Nothing in a task.
 ## The test
 
 `resumed-removal-sheds-barring-group`.
+
+A second model attacked the fix with a group that the mode alone bars, and the files stayed.
