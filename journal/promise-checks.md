@@ -862,5 +862,5 @@ A model ran `check` for 11 minutes on four crowded cores: 25 runs, 1.47 million 
 |---|---|---|
 | A ring's read goes past the end | 3 | [A new bug](bugs/ring-read-repeats-files-end.md), which 0.7.0 has too |
 | A ring's write gives `ECANCELED` | 2 | Not explained |
-| In `twin`, a `close` gives `EIO` | 1 | Not explained |
+| In `twin`, a `close` gives `EIO` | 1 | Not explained by one rerun, which passed |
 | A node that was cut off and fenced works 7.9 s after the healing | 1 | Not explained; the machine was overloaded |
