@@ -292,6 +292,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A device or Ceph's image goes back unseen after a crash of everything](bugs/device-goes-back-while-masters-away.md)
 - [A folder's rename publishes a lost write to an older file](bugs/folders-rename-publishes-reopened-frame.md)
 - [An `msync` of a job's own pages hides another node's loss in them](bugs/shared-page-hides-loss.md)
+- [A ring's read into a mapping is lost on a starved machine](bugs/starved-ring-read-is-lost.md)
 - [A store that fills after the fault still loses stores](bugs/store-that-fills-later-loses-stores.md)
 
 **Two holders of one lock**
@@ -633,6 +634,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`FIONREAD` counted from an old size](bugs/fionread-gives-old-size.md): `FIONREAD` counted from an old size after another node's truncate
 - [`FIONREAD` gave nothing for a log that was left open](bugs/fionread-of-idle-reader.md)
 - [The first append after an outage gave `EIO` if it lost a race](bugs/first-append-after-outage-fails.md)
+- [A user's first call on a new mount gave `EACCES`](bugs/first-look-at-root-is-refused.md)
 - [Five stale reads were once seen on Linux 6.1](bugs/five-stale-reads-on-6-1.md): in a trial's code, which no release had
 - [A lock that the close of an earlier file undid](bugs/flock-two-holders.md)
 - [A flood could silence a node's sentry](bugs/flood-silences-sentry.md)
@@ -684,6 +686,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`grow` wipes live files if both superblocks have gone back and the group map is damaged](bugs/grow-still-wipes-live-groups.md)
 - [`grow` wiped live groups if both superblocks had gone back](bugs/grow-wipes-live-groups.md)
 - [A device that returns after a growth is taken for another](bugs/grown-device-is-never-reopened.md)
+- [A second growth left an old end listed, and a ring's write gave `EAGAIN`](bugs/growth-skips-retiring-old-end.md)
 - [`hand-over` made files that had just been read look unused](bugs/hand-over-forgets-recorded-opens.md)
 - [A fenced mount goes on writing a folder that has been handed over](bugs/hand-over-misses-a-fenced-mount.md)
 - [A deleted file's handle fitted a new file once in 4 million uses of its sector](bugs/handle-names-another-file.md)
@@ -1106,6 +1109,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [On a device that only an agent fences, a format or a repair that had stood still wrote late](bugs/stalled-tool-cannot-be-fenced.md)
 - [A master that started on an empty etcd got every node fenced](bugs/starting-master-begins-an-era.md)
 - [On a crowded machine, `grow` was fenced](bugs/starved-grow-is-fenced.md)
+- [A starved caller hid a long queue, and calls outlasted 30 s](bugs/starved-head-hides-long-queue.md)
 - [A starved reader made other nodes' appends fail](bugs/starved-reader-fails-appends.md)
 - [A starved reader saw zeros in place of an append](bugs/starved-reader-sees-zeros.md): a reader that was starved for 3 s saw zeros in place of an append
 - [On a crowded machine, `status` took ten seconds or gave up](bugs/starved-status-is-late.md)
