@@ -1688,58 +1688,85 @@ The only other change to tests in the last three commits (f36f6cda) adds two scr
 
 ## 0.8.0
 
-- With [promised room](promising-room.md), a full quota refuses a fault and never a writeback. So two tests in `real/quotas.rs` store through `/proc/self/mem`, and require that the stores stop at the limit and that each accepted one is kept. They used to require a failed `msync`. The first reads its full tree by `read`, and no longer through a writable mapping (P375).
+Every reader here was a model that had not written the change. *The last reader* had written none of this release. It read the diff of every changed test against 4adbc974, and ran none.
+
+### [Promised room](promising-room.md)
+
+- A full quota now refuses a fault and never a writeback. So two tests in `real/quotas.rs` store through `/proc/self/mem`, and require that the stores stop at the limit and that each accepted one is kept. They used to require a failed `msync`. The first reads its full tree by `read`, and no longer through a writable mapping (P375).
 - For the same reason, `a_store_to_what_fallocate_has_set_aside_is_not_refused_by_a_quota` lets a load from a hole fail at a limit of 0. Its store and its sync must still succeed.
-- `ceph-stores-pass-full-ratio` brings its pages in before the pool fills, since a later fault may give `SIGBUS`. Its verdict is the same, and it is now the stores that wait, and not their first fault. `stores-under-snapshot-stop-node` accepts `SIGBUS`, and now reads back what was synced.
+- `ceph-stores-pass-full-ratio` brings its pages in before the pool fills, since a later fault may give `SIGBUS`. It is now the stores that wait, and not their first fault. `stores-under-snapshot-stop-node` accepts `SIGBUS`, and now reads back what was synced.
 - `a_failed_asynchronous_write_does_not_cut_off_other_nodes_appends` fills its volume in steps. One long `fallocate` could give up while there was still room, and the write then succeeded.
 
-A second model checked those four. The tests of quotas are stricter about stores, since they now read back each accepted one and bound the count. They are weaker in one way: a load through a writable mapping may fail at the limit. That follows from the design, since the kernel tells of no store to a page that it has.
+A second model checked those four. The tests of quotas are stricter about stores, since they now read back each accepted one and bound the count. **They are weaker in one way:** a load through a writable mapping may fail at the limit. That follows from the design, since the kernel tells of no store to a page that it has.
 They no longer covered a reader with an `O_RDWR` handle, which [had broken](bugs/full-tree-fails-copies.md) and now has a script. The two scripts keep their verdicts. The last test keeps every check but that one `fallocate` fails, which its loops now imply.
 
-| Change | Why |
-|---|---|
-| The tests' NFS clients send from a port under 1024 | The gateway now refuses others. No check has changed |
-| `nfs-writes-folder-that-is-not-published` differs from the tester's script | The gateway now refuses to start, so it requires that refusal, follows its advice, and makes the same check twice |
-| `lost-files-handle-gives-eio` makes its closed file with `mknod`, and `a_strangers_syncfs_does_not_use_up_the_error_of_a_program_whose_child_lost_a_change` truncates by path | Each must lose that change, and [a `close` now commits it](bugs/closed-truncate-comes-back.md). No check has changed |
-With [syncs that wait for the masters' notes](noting-the-disks-marks.md). A second model checked these three, and found each as strict as it can be now. The first old test did demand the loss. The second's `close` does wait for the mapped page: a node that was killed straight after it had saved the page. The third still has its node attached to the copy before the right folder comes, and still demands that it joins.
-| `lost-files-handle-gives-eio` makes its closed file with `mknod`, and `a_strangers_syncfs_does_not_use_up_the_error_of_a_program_whose_child_lost_a_change` truncates by path | Each must lose that change, and [a `close` now commits it](bugs/closed-truncate-comes-back.md). No check has changed. A second model checked both: the old ones needed a closed change to be lost, and the new ones still assert the loss before they judge |
-With [syncs that wait for the masters' notes](noting-the-disks-marks.md). No second reader has checked these yet.
+### [Syncs that wait for the masters' notes](noting-the-disks-marks.md)
 
-- `sync-needs-a-master` demanded that a sync succeeds with no master, which is [the loss](bugs/unnoted-disk-goes-back-far.md) itself. `sync-waits-for-a-master` demands that a `close` still commits then, that one master ends the sync's wait, and that nobody is fenced.
+- `sync-needs-a-master` demanded that a sync succeeds with no master, which is [the loss](bugs/unnoted-disk-goes-back-far.md) itself. `sync-waits-for-a-master` replaces it, and demands that a `close` still commits then, that one master ends the sync's wait, and that nobody is fenced.
 - `held-writeback-may-wait` waited for its writeback by `msync`, which now needs a master. It waits by `close`, with the same limit.
 - `waiting-node-refuses-right-disk` had its node wait because the folder was a copy, which no longer makes it wait. It now waits because two masters are away.
 
-With [the fixes for damage](bugs/write-on-rot-fences-its-node.md). No second reader has checked these yet.
+A second model found each as strict as it can be now. The first old test did demand the loss. The second's `close` does wait for the mapped page: a node that was killed straight after it had saved the page. The third still has its node attached to the copy before the right folder comes, and still demands that it joins.
+The last reader adds that **the first is weaker about availability,** as P88 now is, and that its sync may fail and be tried again for 120 s.
 
-- `rotten-sector-cannot-be-rewritten` demanded that new bytes over one rotten sector succeed, which is [how a changed neighbour got a good sum](bugs/mended-sector-blesses-its-neighbour.md). It now demands that a write and a punch which put back the old bytes succeed, that new bytes give `EIO`, and that a whole block of them succeeds.
-- `whole-rewrite-cannot-mend-damage` differs from the tester's script. It writes new bytes, and requires full counts and a clean scrub.
-- `full-btrfs-aborts-store` and `snapshot-shares-stores-reserve` have a host of 1 GiB, since [their first 300 MiB need not fit in 700](bugs/btrfs-store-refuses-for-a-moment.md). Both fill it afterwards, as before. The first now asserts that, and the second no longer tries a refused write again.
-With [the refusal of watchdogs that reset nothing](bugs/watchdog-that-cannot-reset-is-proof.md), checked by a second model.
+### [What `close` commits](bugs/closed-truncate-comes-back.md)
 
-- The mock watchdog now answers the request for its abilities, as every real one does. No check has changed, so its scripts are as strict as before.
-- `watchdog-that-cannot-reset-is-proof` gave IPMI's device an option that Linux's does not declare, and so missed that it was always refused. It keeps its cases, and has two more.
-With [runs of pages](runs-of-pages.md). A second model has checked these three.
+`lost-files-handle-gives-eio` makes its closed file with `mknod`, and `a_strangers_syncfs_does_not_use_up_the_error_of_a_program_whose_child_lost_a_change` truncates by path. Each must lose that change, and a `close` now commits it. No check has changed.
+A second model checked both: the old ones needed a closed change to be lost, and the new ones still assert the loss before they judge.
 
-- `task-counts-rise` also counts a crowded tile's lock requests. Its other checks have not changed.
+### [Damage](bugs/write-on-rot-fences-its-node.md), and full hosts
+
+| Change | The last reader's verdict |
+|---|---|
+| `rotten-sector-cannot-be-rewritten` demanded that new bytes over one rotten sector succeed, which is [how a changed neighbour got a good sum](bugs/mended-sector-blesses-its-neighbour.md). It now demands that a write and a punch which put back the old bytes succeed, that new bytes give `EIO`, and that a whole block of them succeeds | **Weaker about mending** (P296), and stricter about sums. It keeps its three refusals and its last comparison |
+| `whole-rewrite-cannot-mend-damage` differs from the tester's script. It writes new bytes, and requires full counts and a clean scrub | It could not pass with the file unmended. The tester's script was not compared |
+| `full-btrfs-aborts-store` and `snapshot-shares-stores-reserve` have a host of 1 GiB, since [their first 300 MiB need not fit in 700](bugs/btrfs-store-refuses-for-a-moment.md). Both fill it afterwards, as before. The first now asserts that, and the second no longer tries a refused write again | As strict about a full host, which is their subject. They no longer ask that 300 MiB fit in 700 |
+
+### [Times of access](bugs/purge-takes-files-read-quietly.md)
+
+| Change | The last reader's verdict |
+|---|---|
+| `find-picks-files-just-read` demanded that opens on a read-only or `noatime` mount record nothing. It now demands that they are recorded, and no longer sleeps around its remounts | As exact, but **for the opposite answer** (P67). `O_NOATIME` must still record nothing |
+| `a_scan_chooses_files_by_owner_and_age_and_sees_another_nodes_open` ages its files on a farm whose clock is behind, since [the ctime now counts](bugs/purge-takes-fresh-copies.md). Its link and pipe are old from the start, and are looked for at 101 days in place of a year | As strict. Each list is still compared whole |
+
+### Gateways and watchdogs
+
+- The tests' NFS clients send from a port under 1024, since the gateway now refuses others. `workstations-fare-worse-than-on-ext4` starts its local servers through `same_server_on`. The last reader found no check changed.
+- `nfs-writes-folder-that-is-not-published` differs from the tester's script. The gateway now refuses to start, so it requires that refusal, follows its advice, and makes the same check twice.
+- With [the refusal of watchdogs that reset nothing](bugs/watchdog-that-cannot-reset-is-proof.md), the mock watchdog answers the request for its abilities, as every real one does. No check has changed, so its scripts are as strict as before.
+- `watchdog-that-cannot-reset-is-proof` gave IPMI's device an option that Linux's does not declare, and so missed that it was always refused. It keeps its cases, and has two more. A second model checked these last two.
+
+### [A snapshot that counts nothing](bugs/snapshot-mount-counts-quota-in-memory.md)
+
+`snapshot-mount-counts-quota-in-memory` waited until the snapshot's count had ended, which is the bug itself. It now also fails if that count moves at all in 10 s. Its limit on memory is the same.
+The last reader found it as strict, with one gap. It does not assert that the snapshot has an unfinished count, so it passes unseen if the count ends just before the snapshot.
+
+### [Runs of pages](runs-of-pages.md), and a task's counts
+
+- `task-counts-rise` also counts a crowded tile's lock requests.
 - The search of `coherence::checks` now gives up a lock that was granted at once if its request is dropped unpolled, as a node does. It has three more programs, and its windows go through `try_window`.
 - `a_page_belongs_to_the_nearest_fault_at_or_before_it` is new, and failed with one seed while its kernels dropped pages at random. It names the owner of each page, so they now keep them. The story of a crowd with a crash still drops them.
 
-The second model found the search as strict as before: a node's `acquire` makes its holder before the first poll, so the old model leaked one that a node does not.
+A second model checked these three. It found the search as strict as before: a node's `acquire` makes its holder before the first poll, so the old model leaked one that a node does not.
 It ran the story again with pages dropped. Seed 17 fails only where it names the pages' owners, since the first painter ends with its neighbour's too. That costs time, and nothing promises otherwise, so the story was wrong. It did not trace which fault began that.
 
-It then changed this, which no second reader has checked:
+It then had `task-counts-rise` [measure its windows in tasks](counting-a-tasks-events.md#windows-of-tasks), 80 each, in place of 4 s at 20 tasks a second. `bench render --in-turn` no longer skips a task that is 10 s late, so the test judges no speed. Its load, seed, figures and margins have not changed.
+The last reader found it as strict about counts, which are its subject. **It is weaker about time:** a skipped task used to fail it.
 
-- `task-counts-rise` [measures its windows in tasks](counting-a-tasks-events.md#windows-of-tasks), 80 each, in place of 4 s at 20 tasks a second. `bench render --in-turn` no longer skips a task that is 10 s late, so the test judges no speed. Its load, seed, figures and margins have not changed.
-With [the eager follower's rest](bugs/eager-follower-collapses-a-logs-appends.md), by the second model that attacked it.
+### [The eager follower's rest](bugs/eager-follower-collapses-a-logs-appends.md)
+
+These are by the second model that attacked it. The last reader agrees with both.
 
 - The eager follower's story passed with the rest taken out: it made 283 to 545 reads, and allowed 600. It now allows 300, and makes 25 to 115.
-- `whatever_fails_no_reader_misses_an_append_or_sees_what_the_log_never_has` only had its helpers split, and is as strict as before.
-- `full-btrfs-aborts-store` and `snapshot-shares-stores-reserve` have a host of 1 GiB, since [their first 300 MiB need not fit in 700](bugs/btrfs-store-refuses-for-a-moment.md). Both fill it afterwards, as before. The first now asserts that, and the second no longer tries a refused write again.
-With [the refusal of watchdogs that reset nothing](bugs/watchdog-that-cannot-reset-is-proof.md), checked by a second model.
+- `whatever_fails_no_reader_misses_an_append_or_sees_what_the_log_never_has` only had its functions split, and is as strict as before.
 
-- The mock watchdog now answers the request for its abilities, as every real one does. No check has changed, so its scripts are as strict as before.
-- `watchdog-that-cannot-reset-is-proof` gave IPMI's device an option that Linux's does not declare, and so missed that it was always refused. It keeps its cases, and has two more.
+### The rig
 
-With [a snapshot that counts nothing](bugs/snapshot-mount-counts-quota-in-memory.md), not yet checked by a second model.
+| Change | The last reader's verdict |
+|---|---|
+| The runner ends its builds before any test, and runs the scripts that pin pages, and then those of open bugs, after the rest | Every test still runs, with the same limits. They meet less load from outside themselves |
+| The guests' kernels, Samba and NFS-Ganesha are fetched in named versions | No check has changed |
+| The simulator's farm counts a join that meets a replaced store as a refusal, as it does a disk that went back | As strict. Only a disk that is shown to be an old copy gives that error |
+| The test of layers lists `succession`. `mounts/farm.rs` and `hot::tails::checks` pass one new argument each | No check has changed |
 
-- `snapshot-mount-counts-quota-in-memory` waited until the snapshot's count had ended, which is the bug itself. It now also fails if that count moves at all in 10 s. Its limit on memory is the same.
+The other changed files only gain tests or cases: `real/{scans, upgrades}.rs`, `inspect/tests.rs`, the lock's model, the runner's own tests, and the simulator's `late_replies`, `quotas`, `tails` and `tiles`.

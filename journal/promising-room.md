@@ -14,7 +14,7 @@ But the kernel does not say whether a fault is a store, so whatever is asked at 
 
 ## Options
 
-Only the last is in the history. The first was built in an attempt whose commits were lost, and the bugs named beside it are those that its attackers found.
+Only the last is in the history. The first was built in an attempt whose commits were lost, and the bugs named beside it are those that its testers found.
 
 | Option | Against it |
 |---|---|

@@ -4,7 +4,7 @@ status = "fixed"
 
 # `scrub` missed what was renamed meanwhile
 
-A model found it, as a reviewer of 0.7.0.
+A model found it, as it read release 0.7.0.
 
 ## How it showed
 
