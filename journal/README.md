@@ -292,6 +292,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A device or Ceph's image goes back unseen after a crash of everything](bugs/device-goes-back-while-masters-away.md)
 - [A folder's rename publishes a lost write to an older file](bugs/folders-rename-publishes-reopened-frame.md)
 - [An `msync` of a job's own pages hides another node's loss in them](bugs/shared-page-hides-loss.md)
+- [A ring's read into a mapping is lost on a starved machine](bugs/starved-ring-read-is-lost.md)
 - [A store that fills after the fault still loses stores](bugs/store-that-fills-later-loses-stores.md)
 
 **Two holders of one lock**
@@ -396,6 +397,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One node's crash kills a locked file's mappers on healthy nodes](bugs/crash-kills-other-nodes-mappers.md)
 - [After a crash, a sync gives `EIO` though nothing was lost](bugs/crash-raises-false-alarm.md)
 - [A `chown` on a node that is then fenced is never announced](bugs/cut-off-chown-is-never-announced.md)
+- [A damaged inode ends an SMB connection](bugs/damaged-inode-ends-smb-connection.md)
 - [A dead node's clean pages fail another node's sync](bugs/dead-mapper-fails-others-sync.md)
 - [An open file description's lock is misreported](bugs/description-lock-is-misreported.md)
 - [A healthy node's move once gave `EIO` after 2.7 s, beside a cut link](bugs/early-eio-beside-cut.md)
@@ -439,7 +441,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [After a rack is lost, calls on the survivors can fail](bugs/rack-loss-fails-calls.md)
 - [Each snapshot that is looked into takes up to 8 GiB of the store's disk](bugs/reading-snapshots-fills-the-store.md)
 - [An `exec` gives `ETXTBSY`](bugs/refused-writer-refuses-exec.md)
-- [`remove` cannot be used on a gateway's mount](bugs/removal-on-gateway-ends-removals-for-good.md)
+- [`remove` cannot be used in a published folder](bugs/remove-is-refused-on-gateway.md)
 - [A call in a removed directory can give another error than `ENOENT`](bugs/removed-directory-wrong-error.md)
 - [A removed inode behind `O_PATH` or a working directory gives `ESTALE`](bugs/removed-inode-gives-estale.md)
 - [A healthy node's rename, create or `stat` gives `ESTALE`](bugs/rename-behind-fencing-gives-estale.md)
@@ -632,6 +634,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`FIONREAD` counted from an old size](bugs/fionread-gives-old-size.md): `FIONREAD` counted from an old size after another node's truncate
 - [`FIONREAD` gave nothing for a log that was left open](bugs/fionread-of-idle-reader.md)
 - [The first append after an outage gave `EIO` if it lost a race](bugs/first-append-after-outage-fails.md)
+- [A user's first call on a new mount gave `EACCES`](bugs/first-look-at-root-is-refused.md)
 - [Five stale reads were once seen on Linux 6.1](bugs/five-stale-reads-on-6-1.md): in a trial's code, which no release had
 - [A lock that the close of an earlier file undid](bugs/flock-two-holders.md)
 - [A flood could silence a node's sentry](bugs/flood-silences-sentry.md)
@@ -683,6 +686,8 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`grow` wipes live files if both superblocks have gone back and the group map is damaged](bugs/grow-still-wipes-live-groups.md)
 - [`grow` wiped live groups if both superblocks had gone back](bugs/grow-wipes-live-groups.md)
 - [A device that returns after a growth is taken for another](bugs/grown-device-is-never-reopened.md)
+- [A second growth left an old end listed, and a ring's write gave `EAGAIN`](bugs/growth-skips-retiring-old-end.md)
+- [`hand-over` made files that had just been read look unused](bugs/hand-over-forgets-recorded-opens.md)
 - [A fenced mount goes on writing a folder that has been handed over](bugs/hand-over-misses-a-fenced-mount.md)
 - [A deleted file's handle fitted a new file once in 4 million uses of its sector](bugs/handle-names-another-file.md)
 - [A deleted file was freed though `O_PATH` held it by its handle](bugs/handles-path-descriptor-loses-deleted-file.md)
@@ -927,6 +932,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A punch zeroes a store that follows an `mprotect`](bugs/punch-zeroes-store-after-mprotect.md)
 - [A punch zeroed a store that followed an `mremap`](bugs/punch-zeroes-store-after-mremap.md)
 - [A purge chooses symbolic links that are in use](bugs/purge-chooses-links-in-use.md)
+- [The purge took files that had been read within its time](bugs/purge-misses-a-days-later-opens.md)
 - [The purge deleted a file that had once been hot, and had just been read](bugs/purge-takes-file-that-was-hot.md)
 - [The purge deleted files that were read on a read-only or `noatime` mount, or through an overlay](bugs/purge-takes-files-read-quietly.md)
 - [The purge deleted files that had just been copied](bugs/purge-takes-fresh-copies.md)
@@ -965,6 +971,8 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [After a read-only remount, `syncfs` and `umount` hid a loss](bugs/remount-hides-loss.md)
 - [A snapshot that is remounted `rw` takes writes, and loses them](bugs/remounted-snapshot-loses-writes.md)
 - [A removal that is resumed can gain root's rights](bugs/removal-gains-roots-rights.md)
+- [A `remove` on a gateway ended the farm's removals for good](bugs/removal-on-gateway-ends-removals-for-good.md)
+- [`remove --status` listed the removals in mounted snapshots](bugs/removals-are-listed-from-snapshots.md)
 - [`remove --status` and `--resume` fail on a gateway or a read-only mount](bugs/removals-cannot-be-listed-read-only.md)
 - [`remove` said that it could not remove a tree, and then destroyed it](bugs/remove-says-it-cannot-but-destroys.md)
 - [A folder that another node removes under a job can go on counting against its quota](bugs/removed-directory-counts-for-good.md)
@@ -1070,6 +1078,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Samba granted a far lock that the node had refused](bugs/smb-far-lock-is-not-held.md)
 - [An SMB flush of a lost write is never answered](bugs/smb-flush-is-never-answered.md)
 - [Symbolic links cannot be used by SMB](bugs/smb-links-are-refused.md)
+- [An SMB listing was short when the gateway's own process was killed](bugs/smb-listing-is-short-when-gateway-is-killed.md)
 - [A listing by SMB leaves names out during a fault](bugs/smb-listing-leaves-names-out-in-a-fault.md)
 - [`F_GETLK` by SMB turns its caller's exclusive lock into a shared one](bugs/smb-lock-test-weakens-lock.md): as on ext4
 - [A name in another case is not found by SMB](bugs/smb-other-case-is-refused.md)
@@ -1100,6 +1109,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [On a device that only an agent fences, a format or a repair that had stood still wrote late](bugs/stalled-tool-cannot-be-fenced.md)
 - [A master that started on an empty etcd got every node fenced](bugs/starting-master-begins-an-era.md)
 - [On a crowded machine, `grow` was fenced](bugs/starved-grow-is-fenced.md)
+- [A starved caller hid a long queue, and calls outlasted 30 s](bugs/starved-head-hides-long-queue.md)
 - [A starved reader made other nodes' appends fail](bugs/starved-reader-fails-appends.md)
 - [A starved reader saw zeros in place of an append](bugs/starved-reader-sees-zeros.md): a reader that was starved for 3 s saw zeros in place of an append
 - [On a crowded machine, `status` took ten seconds or gave up](bugs/starved-status-is-late.md)

@@ -1722,6 +1722,8 @@ A second model checked both: the old ones needed a closed change to be lost, and
 | `whole-rewrite-cannot-mend-damage` differs from the tester's script. It writes new bytes, and requires full counts and a clean scrub | It could not pass with the file unmended. The tester's script was not compared |
 | `full-btrfs-aborts-store` and `snapshot-shares-stores-reserve` have a host of 1 GiB, since [their first 300 MiB need not fit in 700](bugs/btrfs-store-refuses-for-a-moment.md). Both fill it afterwards, as before. The first now asserts that, and the second no longer tries a refused write again | As strict about a full host, which is their subject. They no longer ask that 300 MiB fit in 700 |
 
+A second model found both btrfs scripts as strict: they judge only once the host is full, and each has lost an excuse or gained a check. The old host was too small for the scene.
+
 ### [Times of access](bugs/purge-takes-files-read-quietly.md)
 
 | Change | The last reader's verdict |
@@ -1729,12 +1731,15 @@ A second model checked both: the old ones needed a closed change to be lost, and
 | `find-picks-files-just-read` demanded that opens on a read-only or `noatime` mount record nothing. It now demands that they are recorded, and no longer sleeps around its remounts | As exact, but **for the opposite answer** (P67). `O_NOATIME` must still record nothing |
 | `a_scan_chooses_files_by_owner_and_age_and_sees_another_nodes_open` ages its files on a farm whose clock is behind, since [the ctime now counts](bugs/purge-takes-fresh-copies.md). Its link and pipe are old from the start, and are looked for at 101 days in place of a year | As strict. Each list is still compared whole |
 
+A second model found both as strict. The first one's old demand was the loss itself, and it still compares whole sets. The other aged files with `utime`, which is a fresh copy, and each old check has an exact counterpart.
+
 ### Gateways and watchdogs
 
-- The tests' NFS clients send from a port under 1024, since the gateway now refuses others. `workstations-fare-worse-than-on-ext4` starts its local servers through `same_server_on`. The last reader found no check changed.
-- `nfs-writes-folder-that-is-not-published` differs from the tester's script. The gateway now refuses to start, so it requires that refusal, follows its advice, and makes the same check twice.
+- The tests' NFS clients send from a port under 1024, since the gateway now refuses others. `workstations-fare-worse-than-on-ext4` starts its local servers through `same_server_on`. A second model and the last reader found every check kept.
+- `nfs-writes-folder-that-is-not-published` differs from the tester's script. The gateway now refuses to start, so it requires that refusal, follows its advice, and makes the same check twice. A second model found it as strict: it takes only the refusal with its advice, and still shows the bug if the gateway starts.
+- `removal-on-gateway-ends-removals-for-good` lets the gateway's `remove` fail, if the tree then stays. That `remove` now always fails, which left no verdict. The verdict on the farm's is the same, and 0.7.0 still shows it. The last reader found it **weaker about the gateway,** whose refusal `remove-is-refused-on-gateway` shows as an open bug.
 - With [the refusal of watchdogs that reset nothing](bugs/watchdog-that-cannot-reset-is-proof.md), the mock watchdog answers the request for its abilities, as every real one does. No check has changed, so its scripts are as strict as before.
-- `watchdog-that-cannot-reset-is-proof` gave IPMI's device an option that Linux's does not declare, and so missed that it was always refused. It keeps its cases, and has two more. A second model checked these last two.
+- `watchdog-that-cannot-reset-is-proof` gave IPMI's device an option that Linux's does not declare, and so missed that it was always refused. It keeps its cases, and has two more. A second model checked these last two, and found that both cases only add demands.
 
 ### [A snapshot that counts nothing](bugs/snapshot-mount-counts-quota-in-memory.md)
 
@@ -1759,6 +1764,11 @@ These are by the second model that attacked it. The last reader agrees with both
 
 - The eager follower's story passed with the rest taken out: it made 283 to 545 reads, and allowed 600. It now allows 300, and makes 25 to 115.
 - `whatever_fails_no_reader_misses_an_append_or_sees_what_the_log_never_has` only had its functions split, and is as strict as before.
+
+### [A starved head of a queue](bugs/starved-head-hides-long-queue.md)
+
+`short_waits_make_a_long_queue_for_their_inode_but_no_jam` demanded that a queue be forgotten within 2 s, which was the bug. It now demands that within 4 s, and a new test that it is remembered for nearly 3.
+The last reader found **its limit looser,** as the fix needs. With the new test, that time now has a bound on both sides.
 
 ### The rig
 
