@@ -293,6 +293,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A folder's rename publishes a lost write to an older file](bugs/folders-rename-publishes-reopened-frame.md)
 - [An `msync` of a job's own pages hides another node's loss in them](bugs/shared-page-hides-loss.md)
 - [A ring's read into a mapping is lost on a starved machine](bugs/starved-ring-read-is-lost.md)
+- [A store that races a reader is lost on a full store](bugs/store-races-reader-on-full-store.md)
 - [A store that fills after the fault still loses stores](bugs/store-that-fills-later-loses-stores.md)
 
 **Two holders of one lock**
@@ -300,8 +301,10 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
 
 **Stale or wrong data**
+- [A ring's read repeats the end of a file](bugs/ring-read-repeats-files-end.md)
 - [A crash can tear an asynchronous append](bugs/crash-tears-asynchronous-append.md)
 - [A rename on a node that is then fenced leaves other nodes the old path](bugs/cut-off-rename-leaves-old-path-for-good.md)
+- [A write that is cut short in a damaged block counts bytes that it has not written](bugs/cut-write-counts-withheld-bytes.md)
 - [A fenced node shows old access lists](bugs/failed-node-shows-old-list.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
 - [`FIONREAD` counts from an old size during another node's truncate](bugs/fionread-beside-truncate.md)
@@ -314,6 +317,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A tree's first count misses an open file whose last folder nobody knows](bugs/orphan-forgets-its-tree.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
+- [`scrub` believes caches that it cannot go past](bugs/scrub-believes-other-caches.md)
 - [A node whose clock is behind hides its edits from `make`](bugs/slow-clock-hides-edit-from-make.md)
 - [SMB misses a frame that is being replaced](bugs/smb-misses-a-frame-that-is-being-replaced.md)
 
@@ -640,6 +644,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A flood could silence a node's sentry](bugs/flood-silences-sentry.md)
 - [Without `fusectl`, a flood of reads ahead got a node fenced](bugs/flood-without-fusectl.md)
 - [A folder's rename published a lost write](bugs/folders-rename-publishes-lost-write.md)
+- [A folder's rename used up the error of a file beneath it](bugs/folders-rename-uses-up-files-error.md)
 - [`format` destroyed another file system without `--force`](bugs/format-destroys-other-file-system.md)
 - [`format --force` could take the ledger back, so that nodes refused the new volume as old](bugs/format-takes-ledger-back.md)
 - [`format` waited in silence for a device that was in use, and formatted it when its holder let go](bugs/format-waits-for-busy-device.md)
@@ -675,6 +680,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [NFS-Ganesha lets in a user whom only a list's mask bars](bugs/ganesha-misreads-mask.md)
 - [NFS-Ganesha ignores a new mask on a file that it has open](bugs/ganesha-misreads-new-mask.md)
 - [A gateway cannot start if a published folder is at its quota of files, or immutable](bugs/gateway-cannot-start-at-a-quota.md)
+- [A gateway that can confirm nothing held up the farm's reads](bugs/gateway-without-notes-holds-up-farm.md)
 - [A crash of a gateway's node fails NFS calls](bugs/gateways-crash-fails-nfs-calls.md)
 - [A healthy node was fenced while its write gathered busy pages](bugs/gathering-pages-fences-writer.md)
 - [`getcwd` gave a path of tildes](bugs/getcwd-gives-tildes.md)
@@ -1040,6 +1046,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`scrub` missed rot behind the block store's cache](bugs/scrub-misses-rot-behind-stores-cache.md)
 - [`scrub` missed what was renamed meanwhile](bugs/scrub-misses-what-is-renamed.md)
 - [`scrub` passed after a lazy unmount](bugs/scrub-passes-after-lazy-unmount.md)
+- [`scrub` exited with 0 though a moving file had eluded it](bugs/scrub-passes-though-a-file-eludes-it.md)
 - [Searches of the machine's threads waited for the table of mounts](bugs/searches-wait-for-mount-table.md)
 - [A second mount spared a machine the fence agent](bugs/second-mount-spares-fence-agent.md)
 - [`SEEK_END` could count a failed append](bugs/seek-end-counts-failed-appends.md)
