@@ -1753,6 +1753,6 @@ With [the refusal of watchdogs that reset nothing](bugs/watchdog-that-cannot-res
 - The mock watchdog now answers the request for its abilities, as every real one does. No check has changed, so its scripts are as strict as before.
 - `watchdog-that-cannot-reset-is-proof` gave IPMI's device an option that Linux's does not declare, and so missed that it was always refused. It keeps its cases, and has two more.
 
-With [a snapshot that counts nothing](bugs/snapshot-mount-counts-quota-in-memory.md), not yet checked by a second model.
+With [a snapshot that counts nothing](bugs/snapshot-mount-counts-quota-in-memory.md), checked by a second model.
 
-- `snapshot-mount-counts-quota-in-memory` waited until the snapshot's count had ended, which is the bug itself. It now also fails if that count moves at all in 10 s. Its limit on memory is the same.
+- `snapshot-mount-counts-quota-in-memory` waited until the snapshot's count had ended, which is the bug itself. It now also fails if that count moves at all in 10 s. Its limit on memory is the same. The old one could only time out on a right program. The new one is stricter, and shows the bug on 0.7.0, which grows from 84 to 301 MiB.

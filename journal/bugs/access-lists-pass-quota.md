@@ -28,3 +28,5 @@ Promises: P370, P371. It takes plain use, at a quota's limit.
 ## The test
 
 [`access-lists-pass-quota`](../../tests/bugs/wrong/access-lists-pass-quota.py) showed it.
+
+A second model attacked it in a full tree, with lists of 1 to 500 entries. `chmod`, `chown`, a shorter list and a removal all worked, and `mkdir`, `mknod` and `O_TMPFILE` under default lists answered as in 0.7.0.

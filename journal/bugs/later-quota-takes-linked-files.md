@@ -33,3 +33,5 @@ A file has one tag, so a second tree that has a name of it does not count it, as
 ## The test
 
 [`later-quota-takes-linked-files`](../../tests/bugs/wrong/later-quota-takes-linked-files.py) showed it. The story `a_file_with_names_in_two_trees_stays_under_the_limits_that_it_has` makes six changes of quotas.
+
+A second model attacked it by ending each of two quotas that share a file, and found [a case that stays open](ended-quota-frees-linked-files.md).

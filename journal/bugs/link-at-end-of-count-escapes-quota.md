@@ -31,3 +31,5 @@ A sibling, found by reading: `O_TMPFILE` gave up its directory's lock before it 
 ## The test
 
 [`link-at-end-of-count-escapes-quota`](../../tests/bugs/wrong/link-at-end-of-count-escapes-quota.py) showed it.
+
+A second model attacked it with links of unnamed and of mapped files on three nodes, through eight changes of quotas over 24,000 files, and with the walker killed in the last. The final counts were exact, and `fsck` was clean.

@@ -31,3 +31,5 @@ A link during a walk looks at its directory's ancestors once more. Other links c
 ## The test
 
 [`link-into-counted-tree-leaves-its-quota`](../../tests/bugs/wrong/link-into-counted-tree-leaves-its-quota.py) showed it.
+
+A second model attacked it with links of unnamed and of mapped files on three nodes, through eight changes of quotas over 24,000 files, and with the walker killed in the last. The final counts were exact, and `fsck` was clean.

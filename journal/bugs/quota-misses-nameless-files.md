@@ -34,3 +34,5 @@ The reaper meets every orphan twice a second, and could have tagged them with no
 ## The test
 
 [`quota-misses-nameless-files`](../../tests/bugs/wrong/quota-misses-nameless-files.py) showed it. The stories `a_deleted_file_that_is_open_counts_in_the_trees_where_it_was` and `a_users_quota_covers_the_orphans_of_a_vacant_slot` add trees, removals and a dead node.
+
+A second model attacked it with 1,500 orphans on each of three nodes, one of which was killed or paused, and beside nodes of 0.7.0. Every count ended, and `fsck` was clean. Below level 17 a new tree takes in no other node's orphans, and a user's quota took in all.

@@ -32,3 +32,5 @@ The tester proposed to discard the directory's entry again. By reading, that dro
 ## The test
 
 [`removed-directory-counts-for-good`](../../tests/bugs/answers/removed-directory-counts-for-good.py) showed it.
+
+A second model attacked it with 100 jobs that look up names during the removals, and found [a race that stays open](lookup-beside-rmdir-keeps-directory.md).

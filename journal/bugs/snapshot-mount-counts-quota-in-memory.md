@@ -28,3 +28,5 @@ Such a snapshot shows its quota as still being counted, which is what it holds. 
 ## The test
 
 [`snapshot-mount-counts-quota-in-memory`](../../tests/bugs/stuck/snapshot-mount-counts-quota-in-memory.py) showed it. It [has changed](../changes-to-tests.md), since it waited for the snapshot's count to end.
+
+A second model attacked it with snapshots of a hot directory, taken while four nodes made, renamed, linked and removed names and one was killed. Each synced name and each count of links was right, and `df` answered. Files that were waiting to be freed now stay in a snapshot's count.
