@@ -1745,7 +1745,7 @@ It then changed this, which no second reader has checked:
 - `task-counts-rise` [measures its windows in tasks](counting-a-tasks-events.md#windows-of-tasks), 80 each, in place of 4 s at 20 tasks a second. `bench render --in-turn` no longer skips a task that is 10 s late, so the test judges no speed. Its load, seed, figures and margins have not changed.
 With [the eager follower's rest](bugs/eager-follower-collapses-a-logs-appends.md), by the second model that attacked it.
 
-- The eager follower's story passed with the rest taken out: it made 283 to 545 reads, and allowed 600. It now allows 300, and makes 25 to 115.
+- The eager follower's story passed with the rest taken out: it made 283 to 545 reads, and allowed 600. It now allows 300, and makes 25 to 115. Another model checked this: only the limit is tighter, the story passes, and with the rest set to nothing it fails at 545 reads.
 - `whatever_fails_no_reader_misses_an_append_or_sees_what_the_log_never_has` only had its helpers split, and is as strict as before.
 - `full-btrfs-aborts-store` and `snapshot-shares-stores-reserve` have a host of 1 GiB, since [their first 300 MiB need not fit in 700](bugs/btrfs-store-refuses-for-a-moment.md). Both fill it afterwards, as before. The first now asserts that, and the second no longer tries a refused write again.
 With [the refusal of watchdogs that reset nothing](bugs/watchdog-that-cannot-reset-is-proof.md), checked by a second model.
