@@ -292,6 +292,8 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A device or Ceph's image goes back unseen after a crash of everything](bugs/device-goes-back-while-masters-away.md)
 - [A folder's rename publishes a lost write to an older file](bugs/folders-rename-publishes-reopened-frame.md)
 - [An `msync` of a job's own pages hides another node's loss in them](bugs/shared-page-hides-loss.md)
+- [A ring's read into a mapping is lost on a starved machine](bugs/starved-ring-read-is-lost.md)
+- [A store that races a reader is lost on a full store](bugs/store-races-reader-on-full-store.md)
 - [A store that fills after the fault still loses stores](bugs/store-that-fills-later-loses-stores.md)
 
 **Two holders of one lock**
@@ -299,8 +301,10 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
 
 **Stale or wrong data**
+- [A ring's read repeats the end of a file](bugs/ring-read-repeats-files-end.md)
 - [A crash can tear an asynchronous append](bugs/crash-tears-asynchronous-append.md)
 - [A rename on a node that is then fenced leaves other nodes the old path](bugs/cut-off-rename-leaves-old-path-for-good.md)
+- [A write that is cut short in a damaged block counts bytes that it has not written](bugs/cut-write-counts-withheld-bytes.md)
 - [A fenced node shows old access lists](bugs/failed-node-shows-old-list.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
 - [`FIONREAD` counts from an old size during another node's truncate](bugs/fionread-beside-truncate.md)
@@ -313,6 +317,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A tree's first count misses an open file whose last folder nobody knows](bugs/orphan-forgets-its-tree.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
+- [`scrub` believes caches that it cannot go past](bugs/scrub-believes-other-caches.md)
 - [A node whose clock is behind hides its edits from `make`](bugs/slow-clock-hides-edit-from-make.md)
 - [SMB misses a frame that is being replaced](bugs/smb-misses-a-frame-that-is-being-replaced.md)
 
@@ -633,11 +638,13 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`FIONREAD` counted from an old size](bugs/fionread-gives-old-size.md): `FIONREAD` counted from an old size after another node's truncate
 - [`FIONREAD` gave nothing for a log that was left open](bugs/fionread-of-idle-reader.md)
 - [The first append after an outage gave `EIO` if it lost a race](bugs/first-append-after-outage-fails.md)
+- [A user's first call on a new mount gave `EACCES`](bugs/first-look-at-root-is-refused.md)
 - [Five stale reads were once seen on Linux 6.1](bugs/five-stale-reads-on-6-1.md): in a trial's code, which no release had
 - [A lock that the close of an earlier file undid](bugs/flock-two-holders.md)
 - [A flood could silence a node's sentry](bugs/flood-silences-sentry.md)
 - [Without `fusectl`, a flood of reads ahead got a node fenced](bugs/flood-without-fusectl.md)
 - [A folder's rename published a lost write](bugs/folders-rename-publishes-lost-write.md)
+- [A folder's rename used up the error of a file beneath it](bugs/folders-rename-uses-up-files-error.md)
 - [`format` destroyed another file system without `--force`](bugs/format-destroys-other-file-system.md)
 - [`format --force` could take the ledger back, so that nodes refused the new volume as old](bugs/format-takes-ledger-back.md)
 - [`format` waited in silence for a device that was in use, and formatted it when its holder let go](bugs/format-waits-for-busy-device.md)
@@ -673,6 +680,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [NFS-Ganesha lets in a user whom only a list's mask bars](bugs/ganesha-misreads-mask.md)
 - [NFS-Ganesha ignores a new mask on a file that it has open](bugs/ganesha-misreads-new-mask.md)
 - [A gateway cannot start if a published folder is at its quota of files, or immutable](bugs/gateway-cannot-start-at-a-quota.md)
+- [A gateway that can confirm nothing held up the farm's reads](bugs/gateway-without-notes-holds-up-farm.md)
 - [A crash of a gateway's node fails NFS calls](bugs/gateways-crash-fails-nfs-calls.md)
 - [A healthy node was fenced while its write gathered busy pages](bugs/gathering-pages-fences-writer.md)
 - [`getcwd` gave a path of tildes](bugs/getcwd-gives-tildes.md)
@@ -684,6 +692,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`grow` wipes live files if both superblocks have gone back and the group map is damaged](bugs/grow-still-wipes-live-groups.md)
 - [`grow` wiped live groups if both superblocks had gone back](bugs/grow-wipes-live-groups.md)
 - [A device that returns after a growth is taken for another](bugs/grown-device-is-never-reopened.md)
+- [A second growth left an old end listed, and a ring's write gave `EAGAIN`](bugs/growth-skips-retiring-old-end.md)
 - [`hand-over` made files that had just been read look unused](bugs/hand-over-forgets-recorded-opens.md)
 - [A fenced mount goes on writing a folder that has been handed over](bugs/hand-over-misses-a-fenced-mount.md)
 - [A deleted file's handle fitted a new file once in 4 million uses of its sector](bugs/handle-names-another-file.md)
@@ -1037,6 +1046,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`scrub` missed rot behind the block store's cache](bugs/scrub-misses-rot-behind-stores-cache.md)
 - [`scrub` missed what was renamed meanwhile](bugs/scrub-misses-what-is-renamed.md)
 - [`scrub` passed after a lazy unmount](bugs/scrub-passes-after-lazy-unmount.md)
+- [`scrub` exited with 0 though a moving file had eluded it](bugs/scrub-passes-though-a-file-eludes-it.md)
 - [Searches of the machine's threads waited for the table of mounts](bugs/searches-wait-for-mount-table.md)
 - [A second mount spared a machine the fence agent](bugs/second-mount-spares-fence-agent.md)
 - [`SEEK_END` could count a failed append](bugs/seek-end-counts-failed-appends.md)
@@ -1106,6 +1116,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [On a device that only an agent fences, a format or a repair that had stood still wrote late](bugs/stalled-tool-cannot-be-fenced.md)
 - [A master that started on an empty etcd got every node fenced](bugs/starting-master-begins-an-era.md)
 - [On a crowded machine, `grow` was fenced](bugs/starved-grow-is-fenced.md)
+- [A starved caller hid a long queue, and calls outlasted 30 s](bugs/starved-head-hides-long-queue.md)
 - [A starved reader made other nodes' appends fail](bugs/starved-reader-fails-appends.md)
 - [A starved reader saw zeros in place of an append](bugs/starved-reader-sees-zeros.md): a reader that was starved for 3 s saw zeros in place of an append
 - [On a crowded machine, `status` took ten seconds or gave up](bugs/starved-status-is-late.md)
