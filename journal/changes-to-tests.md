@@ -1721,8 +1721,12 @@ A second model checked both: the old ones needed a closed change to be lost, and
 | `rotten-sector-cannot-be-rewritten` demanded that new bytes over one rotten sector succeed, which is [how a changed neighbour got a good sum](bugs/mended-sector-blesses-its-neighbour.md). It now demands that a write and a punch which put back the old bytes succeed, that new bytes give `EIO`, and that a whole block of them succeeds | **Weaker about mending** (P296), and stricter about sums. It keeps its three refusals and its last comparison |
 | `whole-rewrite-cannot-mend-damage` differs from the tester's script. It writes new bytes, and requires full counts and a clean scrub | It could not pass with the file unmended. The tester's script was not compared |
 | `full-btrfs-aborts-store` and `snapshot-shares-stores-reserve` have a host of 1 GiB, since [their first 300 MiB need not fit in 700](bugs/btrfs-store-refuses-for-a-moment.md). Both fill it afterwards, as before. The first now asserts that, and the second no longer tries a refused write again | As strict about a full host, which is their subject. They no longer ask that 300 MiB fit in 700 |
+| The recorder's upgrade scrubs under load, and now also takes status 3 if [changing folders](bugs/scrub-passes-though-a-file-eludes-it.md) are its only reason. So does `damaged-data-goes-unnamed`, which demanded 0 while a folder kept changing. It now also demands 0 for the named files under load, and for the whole volume at rest. The recorder was not run | **Weaker about the status under load** (P450). Damage and missing sums still fail both |
+| `sim/power`'s test of the two stages failed beside [the forgetting of placed blocks](bugs/unreadable-block-stops-replay.md), only because none of its 40 seeds had a watchdog's reset. It keeps them and every assertion, and goes on to the next seeds until one has | As strict about each seed. **Looser about coverage:** a reset must show within 400 seeds, in place of 40 |
+| `pauses_of_four_seconds_cost_a_node_nothing_while_they_are_rare` failed there too, at its check that the pauses were in the way: it left to luck whether the reader had the page. The reader now reads just before each pause | Its load has changed, so that each pause is in the way. No check has |
 
-A second model found both btrfs scripts as strict: they judge only once the host is full, and each has lost an excuse or gained a check. The old host was too small for the scene.
+A second model checked the first two rows, and made the changes of the last three. The first narrows P296, and must: with one sum for 4 KiB, new bytes over a rotten sector look just like a changed neighbour, so the old test and P381 could not both hold. The second is stricter than it was.
+Another found both btrfs scripts as strict: they judge only once the host is full, and each has lost an excuse or gained a check. The old host was too small for the scene.
 
 ### [Times of access](bugs/purge-takes-files-read-quietly.md)
 
@@ -1744,6 +1748,7 @@ A second model found both as strict. The first one's old demand was the loss its
 ### [A snapshot that counts nothing](bugs/snapshot-mount-counts-quota-in-memory.md)
 
 `snapshot-mount-counts-quota-in-memory` waited until the snapshot's count had ended, which is the bug itself. It now also fails if that count moves at all in 10 s. Its limit on memory is the same.
+A second model found that the old one could only time out on a right program. The new one is stricter, and shows the bug on 0.7.0, which grows from 84 to 301 MiB.
 The last reader found it as strict, with one gap. It does not assert that the snapshot has an unfinished count, so it passes unseen if the count ends just before the snapshot.
 
 ### [Runs of pages](runs-of-pages.md), and a task's counts
@@ -1762,7 +1767,7 @@ The last reader found it as strict about counts, which are its subject. **It is 
 
 These are by the second model that attacked it. The last reader agrees with both.
 
-- The eager follower's story passed with the rest taken out: it made 283 to 545 reads, and allowed 600. It now allows 300, and makes 25 to 115.
+- The eager follower's story passed with the rest taken out: it made 283 to 545 reads, and allowed 600. It now allows 300, and makes 25 to 115. Another model checked this: only the limit is tighter, the story passes, and with the rest set to nothing it fails at 545 reads.
 - `whatever_fails_no_reader_misses_an_append_or_sees_what_the_log_never_has` only had its functions split, and is as strict as before.
 
 ### [A starved head of a queue](bugs/starved-head-hides-long-queue.md)
