@@ -305,6 +305,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A crash can tear an asynchronous append](bugs/crash-tears-asynchronous-append.md)
 - [A rename on a node that is then fenced leaves other nodes the old path](bugs/cut-off-rename-leaves-old-path-for-good.md)
 - [A write that is cut short in a damaged block counts bytes that it has not written](bugs/cut-write-counts-withheld-bytes.md)
+- [A linked file escapes its second tree's quota when the first one ends](bugs/ended-quota-frees-linked-files.md)
 - [A fenced node shows old access lists](bugs/failed-node-shows-old-list.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
 - [`FIONREAD` counts from an old size during another node's truncate](bugs/fionread-beside-truncate.md)
@@ -422,6 +423,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [After a killed copy, a new NBD reader is refused](bugs/killed-copy-refuses-next-reader.md)
 - [A hot file whose nodes all die keeps its advances](bugs/last-holders-leave-advances.md)
 - [A loop of listings makes another node's `flock -n` fail](bugs/listers-refuse-free-lock.md)
+- [A lookup that races another node's `rmdir` keeps the folder from being freed](bugs/lookup-beside-rmdir-keeps-directory.md)
 - [A lost lock kills processes that never worked under it](bugs/lost-lock-kills-bystanders.md)
 - [A user can have only 4,096 directories open](bugs/many-listings-are-refused.md)
 - [A container cannot have the volume with mapped ids](bugs/mapped-ids-are-refused.md)
