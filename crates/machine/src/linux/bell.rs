@@ -149,7 +149,25 @@ impl Rings {
         rings.close();
         while rings.recv().await.is_some() {}
         let bell = Arc::clone(&self.bell);
-        let _was_aborted = blocking::start(move || bell.loop_device.sync_data()).await;
+        let sync = move || {
+            let loop_device = bell.loop_device.as_raw_fd();
+            let apart = thread::Builder::new().name("silence".into());
+            apart.spawn(move || sync_apart(loop_device)).map(|it| it.join().is_ok())
+        };
+        let _was_aborted = blocking::start(sync).await;
+    }
+}
+
+/// No signal ends this wait, and the thread that answers it dies with the process. So the caller first gives up
+/// all its other descriptors for good. Otherwise it would keep the bell open after a kill, and wait for ever.
+#[expect(unsafe_code, reason = "`close_range` has no safe interface")]
+fn sync_apart(loop_device: RawFd) -> nix::Result<()> {
+    let (kept, unshare) = (loop_device as u32, libc::CLOSE_RANGE_UNSHARE);
+    // SAFETY: this closes only copies, in a table of this thread's own, and the thread uses no other again.
+    unsafe {
+        Errno::result(libc::syscall(libc::SYS_close_range, kept + 1, u32::MAX, unshare))?;
+        Errno::result(libc::syscall(libc::SYS_close_range, 0, kept - 1, 0))?;
+        Errno::result(libc::fdatasync(loop_device)).map(drop)
     }
 }
 
