@@ -1777,6 +1777,7 @@ These are by the second model that attacked it. The last reader agrees with both
 
 `short_waits_make_a_long_queue_for_their_inode_but_no_jam` demanded that a queue be forgotten within 2 s, which was the bug. It now demands that within 4 s, and a new test that it is remembered for nearly 3.
 The last reader found **its limit looser,** as the fix needs. With the new test, that time now has a bound on both sides.
+A second model, as a tester, agrees: the old assertion rules out any fix, and the other assertions are unchanged.
 
 ### The rig
 

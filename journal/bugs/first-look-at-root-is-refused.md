@@ -21,6 +21,8 @@ The first time that a user other than the superuser asks for the root's attribut
 
 One `stat` of the daemon's own for each mount. By reading, a program of user 0 that has dropped its capabilities can still meet this once.
 
+A second model attacked it with users' first calls during outages of the store, a pause, a fencing and a restart, and on read-only, moved and snapshot mounts. It found nothing, and did not try a gateway.
+
 ## The test
 
 [`first-look-at-root-is-refused`](../../tests/bugs/wrong/first-look-at-root-is-refused.py). Without the fix, the user was refused on 2 of 5 nodes, and with 0.7.0 on 1 of 5.

@@ -19,8 +19,11 @@ A growth waits for the call that is under way, as for its own, and makes another
 
 ## The cost
 
-By reading, such a growth takes a millisecond longer if a program here has the kernel's lock. No tester has tried to break this fix.
+By reading, such a growth takes a millisecond longer if a program here has the kernel's lock.
+
+A second model attacked it with four appenders and four overwriters on two nodes. Every record was in place, and no call took over 0.1 s.
+By reading, a growth that gives up on the earlier call, after a second or because that is queued, still makes none of its own.
 
 ## The test
 
-`reads_and_writes_do_what_was_asked_in_every_way_of_asking`, which shows it only by chance.
+[`growth-skips-retiring-old-end`](../../tests/bugs/wrong/growth-skips-retiring-old-end.py) holds the first call up just before its end, and gives `EAGAIN` without the fix.

@@ -18,6 +18,7 @@ Two other nodes map a file of 8 bytes, and load from it. A ring's read of 4,096 
 
 This is a guess, and has not been traced. Such a file's handles bypass the page cache. A ring goes on after a short read unless the program asked for `O_DIRECT`, and counts on the file system to have moved the offset.
 FUSE's path for asynchronous direct reads does not move it, so each further request asks for the same place. Why it ends after 129 is not known.
+[A read that is short for another reason](starved-ring-read-is-lost.md) also goes on from its first offset, which supports the guess.
 
 ## Left to try
 

@@ -21,7 +21,9 @@ While calls are seen to come out of a queue, a run of waits ends only after 3 s 
 
 ## The cost
 
-A queue that has ended is believed in for 2 s longer. A head that gets no processor for over 3 s still hides its queue. No tester has tried to break this fix.
+A queue that has ended is believed in for 2 s longer. A head that gets no processor for over 3 s still hides its queue.
+
+A second model attacked it with young calls 0.2 to 2.4 s after a queue of 25 s, during a pause of the store. Half came from threads that had been blocked in `posix_spawn` all that time. None failed.
 
 ## The test
 

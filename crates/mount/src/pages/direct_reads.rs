@@ -26,6 +26,22 @@ use crate::callers::intents::{Direction, Look, Piece, Proof, Region};
 /// A ring repeats a read for as long as it gives `EAGAIN`, so after this many it gets another error.
 const MOST_REFUSALS: u32 = 2;
 
+/// A handle's last direct read, if that was refused.
+#[derive(Clone, Copy)]
+pub(super) struct Refusal {
+    offset: u64,
+    length: u32,
+    in_a_row: u32,
+}
+
+impl Refusal {
+    /// Refusing a later request of a ring's read makes that read short. The ring then asks for the rest,
+    /// but from the offset at which it began, since FUSE has not moved that.
+    fn is_resumed_too_early_by(self, offset: u64, length: u32) -> bool {
+        length == self.length && offset < self.offset
+    }
+}
+
 /// A part of a read that falls into a mapping.
 #[derive(PartialEq, Eq)]
 struct Part {
@@ -83,6 +99,11 @@ impl<F: Operations> FileData<F> {
     pub(crate) async fn read(self: &Rc<Self>, call: &mut Call) -> Outcome {
         let TransferIn { handle, offset, length, flags, .. } = call.request.take()?;
         self.files.check_handle(handle).await?;
+        let last = self.pages.refused_reads.borrow_mut().remove(&handle);
+        if last.is_some_and(|it| it.is_resumed_too_early_by(offset, length)) {
+            // The ring reports the bytes that it already has.
+            return Err(Errno::EBUSY.into());
+        }
         let _room = self.cx.shares.admit_read(call.request.header.user, length).await?;
         self.merge_late_stores(call.inode, offset..offset + u64::from(length)).await?;
         let pages = offset / PAGE_BYTES..(offset + u64::from(length)).div_ceil(PAGE_BYTES);
@@ -110,13 +131,14 @@ impl<F: Operations> FileData<F> {
         }
         // The reply must follow in the same poll, so that no page can be written back in between.
         self.files.handles.borrow_mut().note_read(handle, call.thread());
-        let refusals = self.pages.refused_reads.borrow_mut().remove(&handle).unwrap_or(0);
         if !outcome? {
-            if refusals == MOST_REFUSALS {
-                return Err(Errno::EBUSY.into());
-            }
-            self.pages.refused_reads.borrow_mut().insert(handle, refusals + 1);
-            return Err(Errno::EAGAIN.into());
+            let (in_a_row, error) = match last.map_or(0, |it| it.in_a_row) {
+                MOST_REFUSALS => (0, Errno::EBUSY),
+                earlier => (earlier + 1, Errno::EAGAIN),
+            };
+            let refusal = Refusal { offset, length, in_a_row };
+            self.pages.refused_reads.borrow_mut().insert(handle, refusal);
+            return Err(error.into());
         }
         call.reply(&*data)
     }
