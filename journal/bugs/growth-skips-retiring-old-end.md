@@ -22,6 +22,7 @@ A growth waits for the call that is under way, as for its own, and makes another
 By reading, such a growth takes a millisecond longer if a program here has the kernel's lock.
 
 A second model attacked it with four appenders and four overwriters on two nodes. Every record was in place, and no call took over 0.1 s.
+In three pairs of runs on a crowded machine, that load made 20 to 60% fewer appends than a build from before this fix and others. Which change cost that was not isolated.
 By reading, a growth that gives up on the earlier call, after a second or because that is queued, still makes none of its own.
 
 ## The test
