@@ -107,3 +107,15 @@ The times are those of the other nodes' tasks that were due during the fault. Wi
 
 [Nodes on the servers' machines](bugs/nodes-beside-servers-are-fenced.md) were not fenced this time, even on the worse links. The one on the store's machine was marked as lagging 11 times, which only moves its hosting.
 Under load, the masters marked nobody dead but the two nodes that were struck.
+
+## After the work on crowds
+
+### The questions
+
+These too were written down before any machine was started. One machine has no link to fill, and its round trips take microseconds, so it cannot answer them.
+
+1. Does the peak hold now: 2,000 tasks a second, with a p99 under 1 s? Release 0.7.0 runs in turn on the same machines, since machines differ twofold.
+2. What does an append to the shared log take, now that it has [fewer round trips](round-trips-of-an-append.md)? It was 60 ms.
+3. How soon does the farm catch up after the store loses power?
+
+They are about 96 nodes, so the farm is as large as last time, and no larger.
