@@ -221,6 +221,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [Timing release 0.5.0](timing-release-0-5.md): every run of f5e8b610, in turn with two earlier releases, the floor and a local disk
 - [Waiting for a neighbour's tile](waiting-for-a-neighbours-tile.md): the holder of a span decides how long its neighbour waits
 - [Waiting only for a page's own writes](waiting-only-for-a-pages-own-writes.md): a tile's tail on a slow disk
+- [What a note costs, and the wakes that are left](what-a-note-costs.md): a task's events since syncs wait for the masters, the store's bytes, and what stands in the way of fewer wakes
 - [What a tile and the textures cost](what-a-tile-costs.md): every event of a tile and of a task's texture reads, and six changes that gained little
 - [What an append costs](what-an-append-costs.md): the calls, notices and commits of the main job's two appends, and why a node cannot batch its appends
 - [What is left to gain in reading](what-is-left-in-reading.md): why there is still no lock for a run of inodes, no thinner open and no smaller read-ahead; a walk's listings; two cures for a cold start that gained nothing
@@ -231,6 +232,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [What the rules for right answers cost](what-the-rules-cost.md): checksums, witnesses, commits at close and notes, timed together beside 0.6.0
 - [Where the main job's time goes](where-the-main-jobs-time-goes.md)
 - [Where the time goes](where-the-time-goes.md): the main job at full size beside its limit: phases, the long tail, computing and waiting, and why the last were last
+- [Why the peak is unsteady](why-the-peak-is-unsteady.md): fresh memory, the job's start and the store's disk each move the p99; two cures for the start gained nothing
 - [Windows for files that grow side by side](windows-for-growing-files.md): why checksums cost a texture's readers a leaf, and why the cure is in the allocator
 
 **Proof**
@@ -290,6 +292,8 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A device or Ceph's image goes back unseen after a crash of everything](bugs/device-goes-back-while-masters-away.md)
 - [A folder's rename publishes a lost write to an older file](bugs/folders-rename-publishes-reopened-frame.md)
 - [An `msync` of a job's own pages hides another node's loss in them](bugs/shared-page-hides-loss.md)
+- [A ring's read into a mapping is lost on a starved machine](bugs/starved-ring-read-is-lost.md)
+- [A store that races a reader is lost on a full store](bugs/store-races-reader-on-full-store.md)
 - [A store that fills after the fault still loses stores](bugs/store-that-fills-later-loses-stores.md)
 
 **Two holders of one lock**
@@ -297,9 +301,11 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
 
 **Stale or wrong data**
-- [Access lists take a tree past its quota](bugs/access-lists-pass-quota.md)
+- [A ring's read repeats the end of a file](bugs/ring-read-repeats-files-end.md)
 - [A crash can tear an asynchronous append](bugs/crash-tears-asynchronous-append.md)
 - [A rename on a node that is then fenced leaves other nodes the old path](bugs/cut-off-rename-leaves-old-path-for-good.md)
+- [A write that is cut short in a damaged block counts bytes that it has not written](bugs/cut-write-counts-withheld-bytes.md)
+- [A linked file escapes its second tree's quota when the first one ends](bugs/ended-quota-frees-linked-files.md)
 - [A fenced node shows old access lists](bugs/failed-node-shows-old-list.md)
 - [`FIONREAD` on two nodes disagrees during a third's append](bugs/fionread-beside-growth.md)
 - [`FIONREAD` counts from an old size during another node's truncate](bugs/fionread-beside-truncate.md)
@@ -307,14 +313,12 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`getcwd` can give an old path just after another node's rename](bugs/getcwd-lags-behind-rename.md)
 - [`getcwd` keeps a removed or old path on a node that is fenced](bugs/getcwd-on-fenced-node.md)
 - [A store to a pinned page reaches the file late](bugs/late-store-is-merged-late.md)
-- [A later quota takes a tree's linked files out of its count](bugs/later-quota-takes-linked-files.md)
-- [An `O_TMPFILE` that is named as a quota's first count ends is never counted](bugs/link-at-end-of-count-escapes-quota.md)
-- [A file leaves its quota if it is linked into a tree that is being counted](bugs/link-into-counted-tree-leaves-its-quota.md)
 - [NFS gives a moved folder's old parent](bugs/nfs-gives-a-moved-folders-old-parent.md)
 - [A listing by NFS marks every file as used](bugs/nfs-listing-marks-every-file-as-used.md)
-- [A deleted file that is open when a quota is first set never counts](bugs/quota-misses-nameless-files.md)
+- [A tree's first count misses an open file whose last folder nobody knows](bugs/orphan-forgets-its-tree.md)
 - [The file position is wrong after appends that race](bugs/racing-append-position-is-wrong.md)
 - [A write through an `io_uring` that races a growth is in doubt](bugs/racing-ring-write-is-in-doubt.md)
+- [`scrub` believes caches that it cannot go past](bugs/scrub-believes-other-caches.md)
 - [A node whose clock is behind hides its edits from `make`](bugs/slow-clock-hides-edit-from-make.md)
 - [SMB misses a frame that is being replaced](bugs/smb-misses-a-frame-that-is-being-replaced.md)
 
@@ -380,7 +384,6 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`rm -rf` of thousands of moved directories has taken over a minute](bugs/slow-removal-after-moves.md)
 - [One file that is out of reach holds up a node that rejoins](bugs/slow-reopen-holds-up-node.md)
 - [A call waited 22 s while an OSD caught up](bugs/slow-while-an-osd-catches-up.md)
-- [The mount of a snapshot that was taken during a quota's first count outgrows its memory budget](bugs/snapshot-mount-counts-quota-in-memory.md)
 - [A spared node returns late on a device](bugs/spared-node-returns-late-on-device.md)
 - [A starved program holds up other nodes](bugs/starved-caller-holds-up-other-nodes.md)
 - [Where only an agent fences the disk, a mount that is stopped as it begins costs the power](bugs/stopped-mount-loses-power-on-device.md)
@@ -399,6 +402,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [One node's crash kills a locked file's mappers on healthy nodes](bugs/crash-kills-other-nodes-mappers.md)
 - [After a crash, a sync gives `EIO` though nothing was lost](bugs/crash-raises-false-alarm.md)
 - [A `chown` on a node that is then fenced is never announced](bugs/cut-off-chown-is-never-announced.md)
+- [A damaged inode ends an SMB connection](bugs/damaged-inode-ends-smb-connection.md)
 - [A dead node's clean pages fail another node's sync](bugs/dead-mapper-fails-others-sync.md)
 - [An open file description's lock is misreported](bugs/description-lock-is-misreported.md)
 - [A healthy node's move once gave `EIO` after 2.7 s, beside a cut link](bugs/early-eio-beside-cut.md)
@@ -419,6 +423,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [After a killed copy, a new NBD reader is refused](bugs/killed-copy-refuses-next-reader.md)
 - [A hot file whose nodes all die keeps its advances](bugs/last-holders-leave-advances.md)
 - [A loop of listings makes another node's `flock -n` fail](bugs/listers-refuse-free-lock.md)
+- [A lookup that races another node's `rmdir` keeps the folder from being freed](bugs/lookup-beside-rmdir-keeps-directory.md)
 - [A lost lock kills processes that never worked under it](bugs/lost-lock-kills-bystanders.md)
 - [A user can have only 4,096 directories open](bugs/many-listings-are-refused.md)
 - [A container cannot have the volume with mapped ids](bugs/mapped-ids-are-refused.md)
@@ -442,8 +447,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [After a rack is lost, calls on the survivors can fail](bugs/rack-loss-fails-calls.md)
 - [Each snapshot that is looked into takes up to 8 GiB of the store's disk](bugs/reading-snapshots-fills-the-store.md)
 - [An `exec` gives `ETXTBSY`](bugs/refused-writer-refuses-exec.md)
-- [`remove` cannot be used on a gateway's mount](bugs/removal-on-gateway-ends-removals-for-good.md)
-- [A folder that another node removes under a job can go on counting against its quota](bugs/removed-directory-counts-for-good.md)
+- [`remove` cannot be used in a published folder](bugs/remove-is-refused-on-gateway.md)
 - [A call in a removed directory can give another error than `ENOENT`](bugs/removed-directory-wrong-error.md)
 - [A removed inode behind `O_PATH` or a working directory gives `ESTALE`](bugs/removed-inode-gives-estale.md)
 - [A healthy node's rename, create or `stat` gives `ESTALE`](bugs/rename-behind-fencing-gives-estale.md)
@@ -478,6 +482,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Mappings show old data for good](bugs/aborted-connection-stale-mapping.md)
 - [An aborted mount counted as clean](bugs/aborted-mount-feeds-watchdog.md)
 - [A retired machine doubled the cost of syncs for good](bugs/absent-node-doubles-syncs.md)
+- [Access lists take a tree past its quota](bugs/access-lists-pass-quota.md)
 - [A machine that was added while the farm ran could not be fenced](bugs/added-machine-is-never-fenced.md)
 - [`snapshot adopt` took a volume from nodes that were waiting for their store](bugs/adopt-takes-live-volume.md)
 - [A cluster that adopts its disk back refuses it as old](bugs/adopted-back-disk-is-refused.md)
@@ -635,11 +640,13 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`FIONREAD` counted from an old size](bugs/fionread-gives-old-size.md): `FIONREAD` counted from an old size after another node's truncate
 - [`FIONREAD` gave nothing for a log that was left open](bugs/fionread-of-idle-reader.md)
 - [The first append after an outage gave `EIO` if it lost a race](bugs/first-append-after-outage-fails.md)
+- [A user's first call on a new mount gave `EACCES`](bugs/first-look-at-root-is-refused.md)
 - [Five stale reads were once seen on Linux 6.1](bugs/five-stale-reads-on-6-1.md): in a trial's code, which no release had
 - [A lock that the close of an earlier file undid](bugs/flock-two-holders.md)
 - [A flood could silence a node's sentry](bugs/flood-silences-sentry.md)
 - [Without `fusectl`, a flood of reads ahead got a node fenced](bugs/flood-without-fusectl.md)
 - [A folder's rename published a lost write](bugs/folders-rename-publishes-lost-write.md)
+- [A folder's rename used up the error of a file beneath it](bugs/folders-rename-uses-up-files-error.md)
 - [`format` destroyed another file system without `--force`](bugs/format-destroys-other-file-system.md)
 - [`format --force` could take the ledger back, so that nodes refused the new volume as old](bugs/format-takes-ledger-back.md)
 - [`format` waited in silence for a device that was in use, and formatted it when its holder let go](bugs/format-waits-for-busy-device.md)
@@ -675,6 +682,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [NFS-Ganesha lets in a user whom only a list's mask bars](bugs/ganesha-misreads-mask.md)
 - [NFS-Ganesha ignores a new mask on a file that it has open](bugs/ganesha-misreads-new-mask.md)
 - [A gateway cannot start if a published folder is at its quota of files, or immutable](bugs/gateway-cannot-start-at-a-quota.md)
+- [A gateway that can confirm nothing held up the farm's reads](bugs/gateway-without-notes-holds-up-farm.md)
 - [A crash of a gateway's node fails NFS calls](bugs/gateways-crash-fails-nfs-calls.md)
 - [A healthy node was fenced while its write gathered busy pages](bugs/gathering-pages-fences-writer.md)
 - [`getcwd` gave a path of tildes](bugs/getcwd-gives-tildes.md)
@@ -686,6 +694,8 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`grow` wipes live files if both superblocks have gone back and the group map is damaged](bugs/grow-still-wipes-live-groups.md)
 - [`grow` wiped live groups if both superblocks had gone back](bugs/grow-wipes-live-groups.md)
 - [A device that returns after a growth is taken for another](bugs/grown-device-is-never-reopened.md)
+- [A second growth left an old end listed, and a ring's write gave `EAGAIN`](bugs/growth-skips-retiring-old-end.md)
+- [`hand-over` made files that had just been read look unused](bugs/hand-over-forgets-recorded-opens.md)
 - [A fenced mount goes on writing a folder that has been handed over](bugs/hand-over-misses-a-fenced-mount.md)
 - [A deleted file's handle fitted a new file once in 4 million uses of its sector](bugs/handle-names-another-file.md)
 - [A deleted file was freed though `O_PATH` held it by its handle](bugs/handles-path-descriptor-loses-deleted-file.md)
@@ -744,15 +754,18 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A range of user numbers that was given out after the mount could deny everybody record locks](bugs/late-user-numbers-deny-locks.md)
 - [A waiver that was granted late freed a mapped file](bugs/late-waiver-frees-mapped-file.md)
 - [A node that opened a file after another's lost store was not told](bugs/later-opener-misses-loss.md)
+- [A later quota takes a tree's linked files out of its count](bugs/later-quota-takes-linked-files.md)
 - [A later opener that writes is not told of a dead node's loss](bugs/later-writer-misses-loss.md): as on ext4
 - [A launcher's other jobs are killed](bugs/launchers-other-jobs-are-killed.md)
 - [A node that unmounted while flushes stalled was fenced](bugs/leaving-node-is-fenced.md)
 - [One bad bit in the ledger ended every daemon, or fenced every node](bugs/ledger-bit-ends-every-node.md)
 - [After a hot log is truncated or renamed, `sendfile` and mappings can miss its growth](bugs/leftover-host-lock-hides-growth.md)
 - [A mapping loses a store, and shows the bytes from before it again](bugs/lent-page-brings-old-bytes-back.md)
+- [An `O_TMPFILE` that is named as a quota's first count ends is never counted](bugs/link-at-end-of-count-escapes-quota.md)
 - [A `link` that found its file without a name](bugs/link-beside-unlink-gives-enoent.md)
 - [`link` can give `ENOENT` if its node stalls for a second](bugs/link-count-still-too-low.md)
 - [`link` gave `ENOENT` beside the removal of a name that the kernel had not counted](bugs/link-count-too-low.md)
+- [A file leaves its quota if it is linked into a tree that is being counted](bugs/link-into-counted-tree-leaves-its-quota.md)
 - [A check that overlaps a list's removal goes by the old mode](bugs/list-removal-lets-barred-user-in.md)
 - [A `flock` through a listing's descriptor held only within one node](bugs/listing-handle-lock-two-holders.md)
 - [A listing of a hot directory can be old just after its host changes](bugs/listing-misses-names-at-a-new-host.md)
@@ -841,6 +854,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Some calls gave false errors on a kernel that shows no stacks](bugs/no-stacks-give-false-errors.md)
 - [A node that is stopped while the masters are away cannot leave](bugs/node-cannot-leave-without-masters.md)
 - [Nodes on the servers' machines were fenced with no fault caused](bugs/nodes-beside-servers-are-fenced.md)
+- [A master wrote its notes at a program's priority](bugs/notebook-waits-its-turn.md)
 - [The masters' notes refuse a store whose damaged log was given up on purpose](bugs/notes-refuse-skipped-log.md)
 - [A short pause while the disk's flushes stalled got a node fenced](bugs/notice-in-a-stall-fences-node.md)
 - [`format` waited for good on dm-multipath over NVMe](bugs/nvme-multipath-waits-for-good.md)
@@ -926,12 +940,14 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A punch zeroes a store that follows an `mprotect`](bugs/punch-zeroes-store-after-mprotect.md)
 - [A punch zeroed a store that followed an `mremap`](bugs/punch-zeroes-store-after-mremap.md)
 - [A purge chooses symbolic links that are in use](bugs/purge-chooses-links-in-use.md)
+- [The purge took files that had been read within its time](bugs/purge-misses-a-days-later-opens.md)
 - [The purge deleted a file that had once been hot, and had just been read](bugs/purge-takes-file-that-was-hot.md)
 - [The purge deleted files that were read on a read-only or `noatime` mount, or through an overlay](bugs/purge-takes-files-read-quietly.md)
 - [The purge deleted files that had just been copied](bugs/purge-takes-fresh-copies.md)
 - [`--unused-for 1y6m` meant a year and six minutes](bugs/purge-takes-months-for-minutes.md)
 - [A quota dropped the stores of a job that ended well](bugs/quota-drops-mapped-frame.md)
 - [`quota get` leaves out what a silent node has synced](bugs/quota-get-misses-silent-node.md)
+- [A deleted file that is open when a quota is first set never counts](bugs/quota-misses-nameless-files.md)
 - [A race to create one file slows every walk through its directory](bugs/race-to-create-slows-walks.md)
 - [`msync` gives `EIO` in races with no fault](bugs/races-fail-msync.md)
 - [Silent nodes kept dead masters in office](bugs/rack-loss-stops-farm.md)
@@ -963,8 +979,11 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [After a read-only remount, `syncfs` and `umount` hid a loss](bugs/remount-hides-loss.md)
 - [A snapshot that is remounted `rw` takes writes, and loses them](bugs/remounted-snapshot-loses-writes.md)
 - [A removal that is resumed can gain root's rights](bugs/removal-gains-roots-rights.md)
+- [A `remove` on a gateway ended the farm's removals for good](bugs/removal-on-gateway-ends-removals-for-good.md)
+- [`remove --status` listed the removals in mounted snapshots](bugs/removals-are-listed-from-snapshots.md)
 - [`remove --status` and `--resume` fail on a gateway or a read-only mount](bugs/removals-cannot-be-listed-read-only.md)
 - [`remove` said that it could not remove a tree, and then destroyed it](bugs/remove-says-it-cannot-but-destroys.md)
+- [A folder that another node removes under a job can go on counting against its quota](bugs/removed-directory-counts-for-good.md)
 - [An NFSv3 handle of a replaced file never went stale](bugs/removed-files-handle-takes-writes.md)
 - [A rename gave `EIO`, seconds after the kernel had refused its thread's last](bugs/rename-after-refused-rename-gives-eio.md)
 - [A rename waited for a truncate that had landed](bugs/rename-beside-truncate-stalls.md)
@@ -1029,6 +1048,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [`scrub` missed rot behind the block store's cache](bugs/scrub-misses-rot-behind-stores-cache.md)
 - [`scrub` missed what was renamed meanwhile](bugs/scrub-misses-what-is-renamed.md)
 - [`scrub` passed after a lazy unmount](bugs/scrub-passes-after-lazy-unmount.md)
+- [`scrub` exited with 0 though a moving file had eluded it](bugs/scrub-passes-though-a-file-eludes-it.md)
 - [Searches of the machine's threads waited for the table of mounts](bugs/searches-wait-for-mount-table.md)
 - [A second mount spared a machine the fence agent](bugs/second-mount-spares-fence-agent.md)
 - [`SEEK_END` could count a failed append](bugs/seek-end-counts-failed-appends.md)
@@ -1067,6 +1087,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [Samba granted a far lock that the node had refused](bugs/smb-far-lock-is-not-held.md)
 - [An SMB flush of a lost write is never answered](bugs/smb-flush-is-never-answered.md)
 - [Symbolic links cannot be used by SMB](bugs/smb-links-are-refused.md)
+- [An SMB listing was short when the gateway's own process was killed](bugs/smb-listing-is-short-when-gateway-is-killed.md)
 - [A listing by SMB leaves names out during a fault](bugs/smb-listing-leaves-names-out-in-a-fault.md)
 - [`F_GETLK` by SMB turns its caller's exclusive lock into a shared one](bugs/smb-lock-test-weakens-lock.md): as on ext4
 - [A name in another case is not found by SMB](bugs/smb-other-case-is-refused.md)
@@ -1082,6 +1103,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [SMB gives an open file's old time](bugs/smb-shows-old-time.md)
 - [A hot directory in a snapshot can have times from before its last change](bugs/snapshot-has-old-directory-times.md)
 - [A hot directory in a snapshot can have another time at each mount](bugs/snapshot-has-times-from-its-future.md)
+- [The mount of a snapshot that was taken during a quota's first count outgrows its memory budget](bugs/snapshot-mount-counts-quota-in-memory.md)
 - [`snapshot mount` reads another configuration than it was given](bugs/snapshot-mount-ignores-config-name.md)
 - [A snapshot on btrfs takes the store's reserve](bugs/snapshot-shares-stores-reserve.md)
 - [The store aborts when snapshots fill its host](bugs/snapshots-fill-store-aborts.md)
@@ -1096,6 +1118,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [On a device that only an agent fences, a format or a repair that had stood still wrote late](bugs/stalled-tool-cannot-be-fenced.md)
 - [A master that started on an empty etcd got every node fenced](bugs/starting-master-begins-an-era.md)
 - [On a crowded machine, `grow` was fenced](bugs/starved-grow-is-fenced.md)
+- [A starved caller hid a long queue, and calls outlasted 30 s](bugs/starved-head-hides-long-queue.md)
 - [A starved reader made other nodes' appends fail](bugs/starved-reader-fails-appends.md)
 - [A starved reader saw zeros in place of an append](bugs/starved-reader-sees-zeros.md): a reader that was starved for 3 s saw zeros in place of an append
 - [On a crowded machine, `status` took ten seconds or gave up](bugs/starved-status-is-late.md)

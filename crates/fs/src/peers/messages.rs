@@ -91,6 +91,10 @@ pub(crate) enum Message<W> {
     CountAndKeepStill,
     /// For the holder of such a promise. Its answer is empty.
     Stirred,
+    /// From a quota's walker. The answer is the next of the node's [orphans](super::orphans). From level 17.
+    Orphans {
+        from: u64,
+    },
 }
 
 impl<W: Serialize> Message<W> {
