@@ -5,6 +5,8 @@ about = "96 nodes with their own processors and links: the rate that they carry,
 
 # The farm on separate machines
 
+[The newest runs](#after-the-work-on-crowds) are at the end.
+
 ## The questions
 
 Both were written down before any machine was started. On one machine the nodes share 32 cores and one kernel, and have no link to fill, so it can answer neither.
@@ -119,3 +121,82 @@ These too were written down before any machine was started. One machine has no l
 3. How soon does the farm catch up after the store loses power?
 
 They are about 96 nodes, so the farm is as large as last time, and no larger.
+
+### The answers
+
+1. **The peak does not hold, and the rate is no better than 0.7.0's.** The farm did 1,608, 1,521 and 295 tasks a second, and 0.7.0 did 1,615, 1,541 and 1,409. So the gain over 956 to 1,240 is the machines'.
+2. **An append takes 26 to 42 ms, where 0.7.0's takes 44 to 55,** and 69 in the bad run. With its queue, the median fell from 512 to 1,379 ms to between 82 and 375. The wait moved to the tile and the shared directory.
+3. **After the store's return, the farm stands almost still for 5 to 17 s more,** and 0.7.0 did for 8. At 500 a second the median was under 1 s again 21 s after the return. At 1,000 the farm never caught up, and **25 calls failed.**
+
+The build was a release of bcd0a873, guided by the committed counts, which were not renewed for it. Release 0.7.0 was built the same way. The farm was set up as above, with a new volume for each run, and the load timed the shared log's `open`, `write` and `close` apart.
+No run had a wrong answer or a hung process. `fsck` found all nine volumes clean, though seven nodes were still unmounting from one. All this took 60 core-hours. No lower rate was run without a fault.
+
+### Where the time goes
+
+Each column is one run of 15 s at 2,000 a second. The two builds ran in turn, the new one first. No call failed.
+
+| | New | New | New | 0.7.0 | 0.7.0 | 0.7.0 |
+|---|---|---|---|---|---|---|
+| Done each second | 1,608 | 1,521 | **295** | 1,615 | 1,541 | 1,409 |
+| Never begun | 1,906 | 2,988 | 21,065 | 1,730 | 2,538 | 4,080 |
+| A task, ms: typical, p99 | 2,337, 8,578 | 2,202, 8,836 | 8,836, 17,961 | 2,268, 8,578 | 2,337, 8,329 | 3,049, 9,655 |
+| Behind earlier tasks | 620, 6,940 | 344, 6,448 | 1,525, 13,592 | 625, 6,980 | 599, 6,452 | 1,035, 7,336 |
+| Textures | 25, 507 | 34, 315 | 207, 2,373 | 24, 659 | 29, 527 | 32, 669 |
+| Tile | 453, 3,287 | 359, 2,135 | 3,692, 15,475 | 304, 2,683 | 191, 2,532 | 135, 1,914 |
+| Publish | 340, 1,494 | 340, 1,977 | 224, 2,597 | 103, 875 | 62, 555 | 38, 301 |
+| The shared log's `write`, with its queue | 82, 639 | 207, 1,382 | 375, 2,268 | 512, 1,323 | 933, 1,899 | 1,379, 2,158 |
+| The same alone: typical, mean | 22, 26 | 33, 42 | 37, 69 | 43, 44 | 45, 50 | 48, 55 |
+| For each task: calls to hosts, and ms each | 21, 37 | 21, 34 | 36, 111 | 21, 33 | 21, 27 | 21, 21 |
+| Locks | 37, 7 | 31, 8 | 85, 45 | 38, 10 | 32, 8 | 27, 10 |
+| Reads of the disk | 2.9, 42 | 3.0, 32 | 8.0, 138 | 3.0, 35 | 2.9, 30 | 3.1, 24 |
+| The store's link, MB/s: out, in | 290, 223 | 280, 216 | 171, 101 | 313, 224 | 302, 225 | 292, 210 |
+| Out with bare sockets just before, with two thirds as much in | 398 | 439 | 353 | 431 | 402 | 461 |
+| A bare round trip to the store, mean ms | 31 | 26 | 83 | 23 | 20 | 15 |
+| The store's 8 cores: busy, taken by their host | 3.6, 0.4 | 3.4, 0.9 | 2.0, **3.6** | 3.6, 0.4 | 3.5, 0.3 | 3.3, 0.3 |
+
+An append *alone* is counted from its start, or from the end of the node's append before it if that is later.
+
+| The new build | First run | Second | Third |
+|---|---|---|---|
+| The limit, tasks a second: the bare link, at 180 kB out for each | 2,200 | 2,400 | 2,000 |
+| Half, 90% and the last of the nodes had finished, s | 16.4, 16.6, 16.9 | 17.0, 17.2, 17.5 | 18.9, 19.3, 20.0 |
+| All cores: busy, stolen, nothing to run | 30, 5, 66% | 29, 10, 61% | 18, 15, 67% |
+| A task's mean ms: all, running, queued for a core | 2,746, 3.5, 3.5 | 2,540, 3.0, 4.3 | 10,489, 4.2, 6.8 |
+| Asleep for: the node's answer, a directory's lock, a page, a log's lock | 45, 29, 18, 7% | 38, 30, 15, 15% | 40, 38, 16, 2% |
+| The store's disk: busy, MB/s written | 64%, 428 | 74%, 414 | 50%, 107 |
+
+**Why the last were last.** There is no long tail: the last node ends 0.3 to 0.8 s after the 90%. The last tenth had fewer tasks than the mean, and their loops were queued for a core twice as long.
+
+### What stands in the way
+
+- **The store's link has no room.** It carried 64 to 73% of what large bare calls do, and a bare round trip rose from 3 ms to about 30. The store answers a read in 0.06 ms, and the node waits 32 to 42.
+  A task has 21 calls to hosts, many of which wait for that link. A quicker log only lets more tasks queue elsewhere.
+- **The cold start is never made up.** No task ended in the first second, and 64 and 892 in the next. From the eighth second the first run did 2,030 a second, so its backlog hardly shrank.
+- **Load still makes more work.** In the third run the store's host took 3.6 of its 8 cores, and the other machines lost 15%. A task then needed 188 lock requests in place of about 50, and 8 reads in place of 3. No task ended for 5 s.
+  Release 0.7.0 met no such minute, so this does not compare the two.
+
+### The store loses power
+
+The power went 12 s into a run of 45 s, and the store was ready 6 s later. The volume was on the slower loop device, which carried about 1,000 tasks a second. Each is one run.
+
+| | New, 500 a second | New, 1,000 | 0.7.0, 1,000 |
+|---|---|---|---|
+| The typical task before, ms | 300 | 2,500 | 2,000 |
+| Under 70 tasks a second after the return, s | 5 | **17** | 8 |
+| Tasks a second after that | 850 | 800 | 850 |
+| The median is under 1 s again, s after the return | 21 | Never | Never |
+| The whole run: typical, p99, ms | 1,791, 16,437 | 15,042, 34,416 | 10,243, 27,983 |
+| Never begun | 54 | 22,177 | Not comparable |
+| Calls that failed | 0 | **25, with `EIO`** | 3,852 |
+
+My rig's disk of 8 GiB filled near the end of the run of 0.7.0. Nearly all of its errors that I saw were `ENOSPC`, and they ended most of its processes.
+
+**The standstill is at the shared log, and its cause is not found.** This is from the run of 17 s:
+
+- Every node had the disk again within a second of its return, and none was marked dead.
+- Twelve seconds later, 3,797 of the 4,000 processes were in the log's `open`, on all 96 nodes, and 109 in its `write`.
+- Appends that had begun as the power went ended singly: about 38 in 15 s, each on a different node. So something served one every 0.4 s.
+- The failed calls were on one node, and those that I saw were appends to that log. It was one of the three busiest hosts, and its appends had queued for 4.5 s even before the fault. They failed 15 to 19 s after the store's return.
+- The standstill ended in the second in which the masters took back their mark from a lagging node, which moves hosting. The run of 0.7.0 had no such mark.
+
+It has no script yet. The simulator could try it: a log with many keepers and readers, and a disk that is away for 6 s.
