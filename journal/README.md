@@ -355,6 +355,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A node that unmounts during a replay is fenced](bugs/leaving-fencer-is-fenced.md)
 - [Hundreds of jobs that remove folders from one directory jam, and get `EIO`](bugs/listed-folders-jam-rmdir.md)
 - [With no fence agent, a dead machine's locks wait for an operator](bugs/locks-wait-for-operator.md)
+- [A shared log stalls after the store's return](bugs/log-stalls-after-stores-outage.md)
 - [A node gives up its start before it has waited out a bridge](bugs/lone-master-never-ends-bridge.md)
 - [A page that stays locked for a minute gets its node fenced](bugs/long-locked-page-fences-node.md)
 - [Every node is fenced after an outage of the disk in which the view has changed 256 times](bugs/long-outage-begins-an-era.md)
@@ -728,6 +729,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [On Ceph, a node that mounts beside a snapshot writes into it](bugs/joining-node-overwrites-snapshot.md)
 - [A replay failed if a journal's records ran on for more than a lap](bugs/journal-under-old-header.md)
 - [A key with no member was never preempted](bugs/key-outlives-its-node.md)
+- [A daemon that was killed as it stopped could never die](bugs/killed-daemon-waits-for-its-bell.md)
 - [On a hard mount, a killed wait for a lock lasted until the disk was back](bugs/killed-lock-waiter-awaits-disk.md)
 - [Mappings and `sendfile` show old data for good, and `fstat` can give an old size](bugs/killed-node-stale-mapping.md)
 - [A repair that was killed left the store read-only to NBD tools, with no word of why](bugs/killed-repair-blocks-restore.md)

@@ -107,3 +107,5 @@ It was of 5b681947, at loads of 100 to 200. Five of 1,192 failed.
 | `long-queue-outlasts-deadline` | [A bug, now fixed](starved-head-hides-long-queue.md) |
 | `a_node_judges_by_the_owners_and_modes…` | [A bug, now fixed](first-look-at-root-is-refused.md) |
 | `full-btrfs-aborts-store` and `snapshot-shares-stores-reserve` | [Their btrfs was too small](btrfs-store-refuses-for-a-moment.md) |
+
+A second run, with the rules for crowds, was as starved. Of 1,260, a lint and two tests failed: the lost read again, whose main path has since been mended, and `guest/syncs/6.1`, which was [a bug](killed-daemon-waits-for-its-bell.md).
