@@ -218,6 +218,7 @@ An entry tells how things stood when it was written, and its figures are of the 
 - [The thin path](thin-path.md)
 - [Tiles in a backlog](tiles-in-a-backlog.md): three cures that lost, and what is left
 - [Timing the work for 0.7.0](timing-0-7.md): the main job on 96 nodes beside releases 0.5.0 and 0.6.0, and through a killed node, master and store
+- [Timing the work for 0.8.0](timing-0-8.md): what the fixes of lost data cost, what the rules for crowds gained, and why each target was missed
 - [Timing release 0.5.0](timing-release-0-5.md): every run of f5e8b610, in turn with two earlier releases, the floor and a local disk
 - [Waiting for a neighbour's tile](waiting-for-a-neighbours-tile.md): the holder of a span decides how long its neighbour waits
 - [Waiting only for a page's own writes](waiting-only-for-a-pages-own-writes.md): a tile's tail on a slow disk

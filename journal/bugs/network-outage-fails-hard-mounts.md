@@ -2,7 +2,7 @@
 status = "open"
 class = "false-errors"
 issue = "**Calls on hard mounts can give `EIO` as the network returns after 25 s**."
-scripts = ["network-outage-fails-hard-mounts"]
+races = ["network-outage-fails-hard-mounts"]
 +++
 
 # Calls on hard mounts can give `EIO` as the network returns after 25 s
@@ -26,4 +26,4 @@ Nothing yet.
 
 ## The test
 
-[`network-outage-fails-hard-mounts`](../../tests/bugs/answers/network-outage-fails-hard-mounts.py) is expected to fail.
+[`network-outage-fails-hard-mounts`](../../tests/bugs/answers/network-outage-fails-hard-mounts.py) is expected to fail, though one whole run missed it.
