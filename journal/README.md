@@ -302,6 +302,7 @@ They are in the order of the [known issues](../docs/known-issues.md).
 - [A lease (`F_SETLEASE`) can have a holder on each node](bugs/lease-two-holders.md)
 
 **Stale or wrong data**
+- [A log's follower gets zeros for its last lines](bugs/follower-gets-zeros-for-lines.md)
 - [A ring's read repeats the end of a file](bugs/ring-read-repeats-files-end.md)
 - [A crash can tear an asynchronous append](bugs/crash-tears-asynchronous-append.md)
 - [A rename on a node that is then fenced leaves other nodes the old path](bugs/cut-off-rename-leaves-old-path-for-good.md)

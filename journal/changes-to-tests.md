@@ -1786,3 +1786,6 @@ A second model, as a tester, agrees: the old assertion rules out any fix, and th
 | The test of layers lists `succession`. `mounts/farm.rs` and `hot::tails::checks` pass one new argument each | No check has changed |
 
 The other changed files only gain tests or cases: `real/{scans, upgrades}.rs`, `inspect/tests.rs`, the lock's model, the runner's own tests, and the simulator's `late_replies`, `quotas`, `tails` and `tiles`.
+
+`outage-shows-zeros-past-the-end` took any zeros for its bug, and so failed for [another, which is open](bugs/follower-gets-zeros-for-lines.md). It now fails only for zeros that run to the end of their page, and still showed those on 0.7.0, in one of four runs.
+Its load, outages and time are unchanged. The other bug's script fails for any zeros, under the same load at a quicker pace.

@@ -109,3 +109,5 @@ It was of 5b681947, at loads of 100 to 200. Five of 1,192 failed.
 | `full-btrfs-aborts-store` and `snapshot-shares-stores-reserve` | [Their btrfs was too small](btrfs-store-refuses-for-a-moment.md) |
 
 A second run, with the rules for crowds, was as starved. Of 1,260, a lint and two tests failed: the lost read again, whose main path has since been mended, and `guest/syncs/6.1`, which was [a bug](killed-daemon-waits-for-its-bell.md).
+
+7b48fe23 then ran with the machine to itself but for a few minutes, in 31 minutes. One of 1,280 failed: `outage-shows-zeros-past-the-end`, for [a bug that is open](follower-gets-zeros-for-lines.md).
