@@ -97,7 +97,8 @@ impl Loops {
             let shares =
                 after.iter().zip(before).map(|(to, from)| (*to - from).div_duration_f64(elapsed));
             packing.review(&Vec::from_iter(shares));
-            self.in_use.store(packing.in_use, Ordering::Relaxed);
+            let all = std::env::var_os("LOOPS").map(|_| self.loops.len());
+            self.in_use.store(all.unwrap_or(packing.in_use), Ordering::Relaxed);
         }
     }
 }

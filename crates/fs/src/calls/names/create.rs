@@ -3,16 +3,17 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
-use glockworks_cluster::{Deferral, Mode};
+use glockworks_cluster::{Deadline, Deferral, Kind, LockError, Mode, Request, Wait};
 use glockworks_format::{FileType, Inode, inline};
 use glockworks_runtime::random;
 
 use super::borders::Borders;
 use super::{Names, links};
 use crate::access::{Credentials, ListKind};
-use crate::coherence::{InodeState, LockSet};
+use crate::coherence::{Held, InodeState, LockSet};
 use crate::hot::{Claimed, Wanted, Work};
 use crate::interface::{Attributes, Entry, Error, InodeId, NewInode};
+use crate::node::lock_of;
 use crate::setback::{Attempt, Setback};
 use crate::volume::attributes::{attributes_of, is_directory, now, require_sure, touch};
 use crate::volume::claimed::NameChange;
@@ -132,7 +133,14 @@ impl Names {
         let inode = self.node.next_inode().await?;
         // Nobody else knows of this lock, so it is outside the order.
         let held = self.locks.lock_exactly(inode, Mode::Exclusive).await?;
-        let directory = self.locks.lock(parent, Mode::Exclusive).await?;
+        let directory = match self.node.member.cached_mode(lock_of(Kind::Inode, parent)) {
+            Mode::Exclusive | Mode::Deferred => self.locks.lock(parent, Mode::Exclusive).await?,
+            _ if std::env::var_os("CURE").is_none() => self.locks.lock(parent, Mode::Exclusive).await?,
+            Mode::Shared | Mode::Unlocked => {
+                let taken = Box::pin(self.take_unless_beaten(caller, parent, name)).await;
+                taken.inspect_err(|_| self.node.return_unused_inode(inode))?
+            }
+        };
         held.only_here.set(true);
         let new = &match judge(self, caller, &directory, new).await? {
             Ok(new) => new,
@@ -160,6 +168,34 @@ impl Names {
         self.calls.commit_for(caller).await?;
         held.opens.update(|opens| opens + u32::from(open));
         Ok(self.locks.cacheable_name(&directory, self.locks.cacheable(&held, attributes)))
+    }
+
+    /// Locks a directory for a create, unless another node makes the name first. A loser who took the
+    /// lock from the winner would count as a second writer, and turn the directory hot for every walk.
+    async fn take_unless_beaten(
+        self: &Rc<Self>,
+        caller: &Credentials,
+        parent: InodeId,
+        name: &[u8],
+    ) -> Attempt<Held> {
+        let (member, lock) = (&self.node.member, lock_of(Kind::Inode, parent));
+        if member.cached_mode(lock) == Mode::Shared && !member.is_called_back(lock) {
+            let wait = Wait::ToOust(Deadline::current().end());
+            let request = Request::new(Mode::Exclusive, wait).with_deferral(Deferral::Accept);
+            match self.locks.acquire_inode(parent, request).await {
+                Err(LockError::WouldBlock { .. }) => {}
+                outcome => return Ok(outcome.map_err(Error::from)?),
+            }
+        }
+        let directory = self.locks.lock(parent, Mode::Shared).await?;
+        if !directory.is_deferred() {
+            self.calls.check(caller, &directory, Credentials::may_search).await?;
+            if self.find(&directory, name).await?.is_some() {
+                return Err(Error::Exists.into());
+            }
+        }
+        drop(directory);
+        Ok(self.locks.lock(parent, Mode::Exclusive).await?)
     }
 
     /// The file is an orphan from the start, so it is freed at its last close, or after a crash.
