@@ -179,23 +179,41 @@ impl Names {
         name: &[u8],
     ) -> Attempt<Held> {
         let (member, lock) = (&self.node.member, lock_of(Kind::Inode, parent));
-        if member.cached_mode(lock) == Mode::Shared && !member.is_called_back(lock) {
-            let wait = Wait::ToOust(Deadline::current().end());
-            let request = Request::new(Mode::Exclusive, wait).with_deferral(Deferral::Accept);
-            match self.locks.acquire_inode(parent, request).await {
-                Err(LockError::WouldBlock { .. }) => {}
-                outcome => return Ok(outcome.map_err(Error::from)?),
+        self.refuse_known_name(caller, parent, name).await?;
+        if member.cached_mode(lock) == Mode::Shared {
+            // Either way, the node that is first in the queue has its turn before the second look.
+            if member.is_called_back(lock) {
+                member.release(lock).await;
+            } else {
+                let request =
+                    Request::new(Mode::Exclusive, Wait::ToOust(Deadline::current().end()));
+                match self
+                    .locks
+                    .acquire_inode(parent, request.with_deferral(Deferral::Accept))
+                    .await
+                {
+                    Err(LockError::WouldBlock { .. }) => {}
+                    outcome => return Ok(outcome.map_err(Error::from)?),
+                }
             }
+            self.refuse_known_name(caller, parent, name).await?;
         }
-        let directory = self.locks.lock(parent, Mode::Shared).await?;
-        if !directory.is_deferred() {
-            self.calls.check(caller, &directory, Credentials::may_search).await?;
-            if self.find(&directory, name).await?.is_some() {
-                return Err(Error::Exists.into());
-            }
-        }
-        drop(directory);
         Ok(self.locks.lock(parent, Mode::Exclusive).await?)
+    }
+
+    /// Only an early way out: the create itself looks again, as does a hot directory's host.
+    async fn refuse_known_name(
+        self: &Rc<Self>,
+        caller: &Credentials,
+        parent: InodeId,
+        name: &[u8],
+    ) -> Attempt<()> {
+        let directory = self.locks.lock(parent, Mode::Shared).await?;
+        if directory.is_deferred() {
+            return Ok(());
+        }
+        self.calls.check(caller, &directory, Credentials::may_search).await?;
+        self.find(&directory, name).await?.map_or(Ok(()), |_| Err(Error::Exists.into()))
     }
 
     /// The file is an orphan from the start, so it is freed at its last close, or after a crash.
