@@ -179,25 +179,22 @@ impl Names {
         name: &[u8],
     ) -> Attempt<Held> {
         let (member, lock) = (&self.node.member, lock_of(Kind::Inode, parent));
-        self.refuse_known_name(caller, parent, name).await?;
-        if member.cached_mode(lock) == Mode::Shared {
-            // Either way, the node that is first in the queue has its turn before the second look.
-            if member.is_called_back(lock) {
-                member.release(lock).await;
-            } else {
-                let request =
-                    Request::new(Mode::Exclusive, Wait::ToOust(Deadline::current().end()));
-                match self
-                    .locks
-                    .acquire_inode(parent, request.with_deferral(Deferral::Accept))
-                    .await
-                {
-                    Err(LockError::WouldBlock { .. }) => {}
-                    outcome => return Ok(outcome.map_err(Error::from)?),
-                }
-            }
+        let is_undisturbed =
+            || member.cached_mode(lock) == Mode::Shared && !member.is_called_back(lock);
+        if is_undisturbed() {
             self.refuse_known_name(caller, parent, name).await?;
         }
+        if is_undisturbed() {
+            let request = Request::new(Mode::Exclusive, Wait::ToOust(Deadline::current().end()));
+            match self.locks.acquire_inode(parent, request.with_deferral(Deferral::Accept)).await {
+                Err(LockError::WouldBlock { .. }) => {}
+                outcome => return Ok(outcome.map_err(Error::from)?),
+            }
+        } else if member.cached_mode(lock) == Mode::Shared {
+            // The minimum hold would let the look below come before the rival's turn.
+            member.release(lock).await;
+        }
+        self.refuse_known_name(caller, parent, name).await?;
         Ok(self.locks.lock(parent, Mode::Exclusive).await?)
     }
 
