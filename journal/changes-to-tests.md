@@ -1789,3 +1789,7 @@ The other changed files only gain tests or cases: `real/{scans, upgrades}.rs`, `
 
 `outage-shows-zeros-past-the-end` took any zeros for its bug, and so failed for [another, which is open](bugs/follower-gets-zeros-for-lines.md). It now fails only for zeros that run to the end of their page, and still showed those on 0.7.0, in one of four runs.
 Its load, outages and time are unchanged. The other bug's script fails for any zeros, under the same load at a quicker pace.
+
+A second model, by reading only: the load, timing and limits are unchanged, and the narrowing is fair, but **the script is less strict.** It misses its own bug if the log's next page follows the zeros in the same call, or if the kernel has a true size again before the reader looks.
+No zeros that end elsewhere than at a page's end are guarded now under this load, since the other script is expected to fail and has no outage. And one run in four on 0.7.0 is a weak guard, where 4 of 11 outages first showed the bug.
+The other bug can still trip it, though rarely: no size is whole pages, but its zeros reach a page's end when an append crosses that, and the call stops there if an outage fails the next page.

@@ -24,6 +24,21 @@ So 0.7.0 has it. **Whether 0.8.0 has made it likelier is not known**, since the 
 
 It has not been traced. The kernel's size must have risen while a reader still had the old last page, which `pages::sizes::readers` is there to prevent. Whether the append was the reader's own node's is the next thing to learn.
 
+**The best lead, from reading only: a reader can sleep while it has the old page.** Nothing was run, and the kernel's part is from memory of `mm/filemap.c`.
+`readers.rs` takes every sleeper to be harmless (`sleeping_functions: &[]`), and `outwait_everyone` leaves out the daemon's own threads.
+
+1. A raise of the size is a store that fails, and so leaves an empty last page in the cache. The next reader fills that by `filemap_read_folio`, and not by reading ahead.
+2. That function unlocks the filled page, and then waits until it is unlocked. After that it asks only whether the page is up to date, and not whether it is still in the cache.
+3. A recall that was blocked on the page takes its lock in between, and removes it. The reader sleeps on that lock, and keeps the page.
+4. The recall ends with the reader still asleep. Either its unlock wakes only an earlier waiter, such as a blocked raise, which has no processor yet. Or the log's other follower asks for the page, and `read_arrived` ends the recall before its thread has unlocked.
+5. The wait for readers passes the sleeper over, and the size rises. The reader wakes, looks at the size, and sends the old page's zeros up to it.
+
+That fits zeros that end at the size, a busy node, and a later read that is right. It needs no append of the reader's own node. Against it, the gap in step 3 is very short.
+To try it, give that `Stretch` `filemap_read_folio` as a sleeping function, with `may_block` for its callers, or log the stacks of those who wait for a page during the search.
+
+A weaker lead is a size that was too great, as when an append of this node lands short of the kernel's end (`placed < offset` in `requests.rs`). The log soon grows over such zeros, so a later read could not tell. A count of those appends would.
+No fault was found in how `note_outwaited` forgets ends, or in the order of a host's recall and its telling.
+
 ## What was tried
 
 | Guess | Trial | Result |

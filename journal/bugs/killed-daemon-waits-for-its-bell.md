@@ -20,6 +20,8 @@ That is from the stack and from reading. The supervisor should have aborted the 
 
 The waiting thread first takes a table of descriptors of its own, which has only the loop device. So the bell ends with the last process that could answer it.
 
+A second model read the fix and ran nothing. It found no way for this wait to outlast a kill, but two lesser things: a refused `close_range` or thread skips the sync without a word, and `Rings::start` seems to have the same mistake, since its attaching thread shares the descriptors, and would wait for good if a kill fell between the reading of its request and the answer.
+
 ## The cost
 
 One thread at each stop, on kernels before 6.18.
