@@ -404,3 +404,32 @@ Under `perf`, the outside load's busy time was computing 53%, sending 15%, wakin
 
 **Why the last were last.** There is no long tail: the last node ends 0.04 to 0.1 s after the 90%. In three of those four runs, the tenth with the worst p99 hosted three or four times as many calls as the mean.
 In `bench render`, the slowest tasks mostly wait behind their process's earlier ones.
+
+## On one machine, for 0.8.0
+
+This is 7b48fe23 with four lines since reverted, guided, on another idle machine of 32 cores, just after a whole run of the tests. Each load ran once, every answer was right, and no task was missed.
+The host took 2% of the cores from the first and 9% from the second. **Its times cannot be compared with the last table's**, and [the runs in turn](timing-0-8.md) are the comparison. Its counts can.
+
+**The outside load still mostly waits for its node's answers, with more wakes than before. `bench render` has half the lock requests, but still fills the cores, and now waits for logs and the shared directory too.**
+
+| | The outside load | `bench render` | The limit |
+|---|---|---|---|
+| Tasks a second | 1,987 | 1,744 | 2,000 |
+| A task: typical, p99, ms | 43, 276 | 1,449, 6,396 | 6.3, 18 |
+| p99 of the first second; of the tenth | 493; 75 | 1,502; 6,347 | |
+| Processor, ms a task | 10.5 | 15.8 | 2.7 |
+| Half, 90% and the last of the nodes had finished, s | 20.02, 20.03, 20.07 | 22.43, 22.72, 22.94 | 20, 20, 20.02 |
+| Behind earlier tasks: typical, p99, ms | 0.2, 35 | 76, 5,396 | |
+| Search | 0.2, 20 | 0.1, 572 | |
+| Textures | 5.3, 65 | 56, 358 | |
+| Tile | 15, 67 | 474, 1,178 | |
+| Publish | 10, 69 | 117, 1,031 | |
+| Append | 6.3, 50 | 159, 1,200 | |
+| Review, one task in ten | 17, 73 | 158, 640 | |
+| Of all that, running; queued for a core, mean ms | 2.1; 14 | 2.9; 269 | |
+| The 32 cores: kernel, user code, network interrupts, waiting for the disk, idle | 36, 22, 7, 11, 22% | 46, 27, 8, 6, 3% | |
+| Asleep: for the node's answer, a page, the kernel's locks on directories and logs | 78, 18, 4% | 45, 7, 39% | |
+| A task's FUSE requests, wakes, calls to hosts, lock requests | 66, 91, 10.8, 17.8 | 88, 112, 19.4, 55 | |
+| The store's disk: busy; MB/s written | 91%; 534 | 94%; 473 | |
+
+**Why the last were last.** There is no long tail. In `bench render` the last tenth of the nodes hosted three times as many calls as the mean, and the slowest tasks spent 85% of their time behind their process's earlier ones.
