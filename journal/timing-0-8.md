@@ -22,6 +22,18 @@ The host kept the new build waiting for 41 to 95 s of its processors in each run
 
 The build with only the fixes was not timed here, so the table does not part their cost from the rules' gain. [An earlier pair](runs-of-pages.md) has that for tiles, on a slow machine.
 
+## Kills
+
+These are three more runs in turn, on another machine. Its host kept the old build's third run waiting for 499 s of its processors, the new build's last two for 169 and 285, and the others for 16 to 43.
+
+| Killed | 0.7.0: p99, ms | Missed | 7b48fe23: p99, ms | Missed |
+|---|---|---|---|---|
+| A node | 830, 270, 517 | 0, 0, 0 | 533, 502, 1,791 | 0, 0, 0 |
+| A master | 433, 213, 17,961 | 0, 0, 16,520 | 421, 287, 7,622 | 0, 0, 1,871 |
+| The store | 5,506, 4,750, 12,231 | 0, 0, 10,443 | 6,575, 11,874, 7,184 | 0, 10,603, 956 |
+
+Every answer of the new build was right. **0.7.0's third run with a killed node was not:** the check found "unexpected name 3292" in the shared directory. That has not been traced. It may be a name that a killed process had yet to delete, and nothing shows that 0.8.0 is free of it.
+
 ## What stands in the way
 
 | Miss | Why | The measurement |
