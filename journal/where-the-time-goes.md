@@ -407,7 +407,7 @@ In `bench render`, the slowest tasks mostly wait behind their process's earlier 
 
 ## On one machine, for 0.8.0
 
-This is 7b48fe23 with four lines since reverted, guided, on another idle machine of 32 cores, just after a whole run of the tests. Each load ran once, every answer was right, and no task was missed.
+This is e813b5a3, guided, on another idle machine of 32 cores, just after a whole run of the tests. Each load ran once, every answer was right, and no task was missed.
 The host took 2% of the cores from the first and 9% from the second. **Its times cannot be compared with the last table's**, and [the runs in turn](timing-0-8.md) are the comparison. Its counts can.
 
 **The outside load still mostly waits for its node's answers, with more wakes than before. `bench render` has half the lock requests, but still fills the cores, and now waits for logs and the shared directory too.**

@@ -43,7 +43,7 @@ No fault was found in how `note_outwaited` forgets ends, or in the order of a ho
 
 | Guess | Trial | Result |
 |---|---|---|
-| A hidden end makes the node forget its readers' last pages | e813b5a3, reverted | 4 of 21 runs still showed it, two of them before any outage. By reading the guess is still true, but no test shows it |
+| A hidden end makes the node forget its readers' last pages | e813b5a3, kept, since the whole run that passed had it. Nobody has attacked it | 4 of 21 runs still showed it, two of them before any outage. By reading the guess is still true, but no test shows it |
 | [The follower's rest](eager-follower-collapses-a-logs-appends.md) | No rest | 14, 18, 24 and 4 reads with zeros |
 
 ## The test

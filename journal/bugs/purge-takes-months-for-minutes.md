@@ -22,6 +22,6 @@ Nothing in a task.
 
 ## The test
 
-`a_scan_agrees_with_du_and_find…`, in its table of refusals.
+`a_scan_agrees_with_du_and_find…`, in its table of refusals. The tester's script, `purge-takes-months-for-minutes`, was not taken in.
 
 A second model attacked the fix with six spellings of an age, and found nothing.

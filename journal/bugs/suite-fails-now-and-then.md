@@ -111,4 +111,4 @@ It was of 5b681947, at loads of 100 to 200. Five of 1,192 failed.
 A second run, with the rules for crowds, was as starved. Of 1,260, a lint and two tests failed: the lost read again, whose main path has since been mended, and `guest/syncs/6.1`, which was [a bug](killed-daemon-waits-for-its-bell.md).
 
 7b48fe23 then ran with the machine to itself but for a few minutes, in 31 minutes. One of 1,280 failed: `outage-shows-zeros-past-the-end`, for [a bug that is open](follower-gets-zeros-for-lines.md).
-With that script narrowed, and four lines of code that were then reverted, the next run took 29 minutes and none of 1,280 failed. The open bug's script `shared-directory-locks-exclude` gave no verdict in it, which was not traced.
+With that script narrowed, and the code of e813b5a3, the next run took 29 minutes and none of 1,280 failed. The open bug's script `shared-directory-locks-exclude` gave no verdict in it, which was not traced.

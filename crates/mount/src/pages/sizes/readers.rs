@@ -18,6 +18,7 @@ use std::time::Duration;
 use glockworks_fs::interface::InodeId;
 use glockworks_machine::stretches::{Stretch, TurnAtStacks};
 use glockworks_runtime::{Instant, now, sleep_until, spawn};
+use glockworks_supervisor::HIDDEN_END;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
@@ -123,6 +124,10 @@ impl SizeCache {
             let began = now();
             let _dropped =
                 self.next_run(Caller { thread: EVERYONE, inode, may_block: false }).await;
+            // A hidden end is no growth, so readers may have been given the same last page again.
+            if size >= HIDDEN_END {
+                return;
+            }
             self.cached_reads(inode, |it| {
                 it.note_outwaited(ends, size);
                 it.last_outwaited =
